@@ -47,19 +47,22 @@ fn exp2(left: f64, right: f64) -> f64 {
 
 /// Equals [`exp2`] in each lane.
 #[inline(always)]
-fn exp2_vectors<S: Simd>(simd: S, left: [f64x8<S>; 2], right: f64) -> [f64x8<S>; 2] {
-    let ([coefficients @ .., highest], offset) = (EXP2_COEFFICIENTS, f64x8::splat(simd, ROUNDING_OFFSET));
-    let (mut rounded, mut fractions, mut powers) = (left, left, [f64x8::splat(simd, highest); 2]);
-    for index in 0..2 {
+fn exp2_vectors<S: Simd, const COUNT: usize>(simd: S, left: [f64x8<S>; COUNT], right: f64) -> [f64x8<S>; COUNT] {
+    let ([coefficients @ .., highest], offset) = (&EXP2_COEFFICIENTS, f64x8::splat(simd, ROUNDING_OFFSET));
+    let (mut rounded, mut fractions, mut powers) = (left, left, [f64x8::splat(simd, *highest); COUNT]);
+    for index in 0..COUNT {
         rounded[index] = left[index].mul_add_precise(right, offset);
         fractions[index] = left[index].mul_add_precise(right, offset - rounded[index]);
     }
-    for coefficient in coefficients.into_iter().rev() {
-        for index in 0..2 {
-            powers[index] = powers[index].mul_add_precise(fractions[index], coefficient);
+    // Unrolled, this loop is reordered into one long dependency chain after another, too many for the processor to overlap.
+    for coefficients in std::hint::black_box(coefficients.as_chunks::<5>().0).iter().rev() {
+        for coefficient in coefficients.iter().rev() {
+            for index in 0..COUNT {
+                powers[index] = powers[index].mul_add_precise(fractions[index], *coefficient);
+            }
         }
     }
-    for index in 0..2 {
+    for index in 0..COUNT {
         powers[index] = (powers[index].bitcast::<i64x8<S>>() + (rounded[index].bitcast::<i64x8<S>>() << 52)).bitcast();
     }
     powers
@@ -100,7 +103,7 @@ impl Decay {
 
     /// Equals [`Self::get_weight`] in each lane, for touches that precede the reference time by `ages`.
     #[inline(always)]
-    pub fn compute_vectors<S: Simd>(self, simd: S, ages: [f64x8<S>; 2]) -> [f64x8<S>; 2] {
+    pub fn compute_vectors<S: Simd, const COUNT: usize>(self, simd: S, ages: [f64x8<S>; COUNT]) -> [f64x8<S>; COUNT] {
         exp2_vectors(simd, ages, self.exponent_per_micro)
     }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use fearless_simd::prelude::*;
-use fearless_simd::{Level, dispatch, f64x2, f64x8, i64x2, i64x8, u32x16};
+use fearless_simd::{Level, dispatch, f64x2, f64x4, f64x8, i64x2, i64x4, i64x8, u32x16};
 use userseq_storage::PackedColumn;
 
 use super::super::credit::Rate;
@@ -14,12 +14,17 @@ use crate::scan::simd::{NarrowUnpacker, ROUNDING_OFFSET, WideUnpacker, prefetch_
 use crate::scan::{CodeColumns, Cursor, Plan, Source};
 
 const LANE_COUNT: usize = 8;
-/// The touches of one iteration. Two vectors hide the latency of the polynomial.
+/// The rows that one iteration unpacks.
 const BLOCK_LEN: usize = 2 * LANE_COUNT;
+/// The vectors that one iteration weighs. They hide the latency of the polynomial, and fit the registers of AVX2.
+const WEIGHED_VECTOR_COUNT: usize = 3;
+const WEIGHED_LEN: usize = WEIGHED_VECTOR_COUNT * LANE_COUNT;
+/// The touches that one iteration credits.
+const CREDITED_LEN: usize = 4;
 /// The most rows of a slice. The sum of each limb of their weights must fit 64 bits.
 pub(super) const MAX_SLICE_ROWS: usize = 2048;
 /// The touches whose running sums are kept at a time.
-const SUMMED_LEN: usize = 256;
+const SUMMED_LEN: usize = 12 * WEIGHED_LEN;
 const CACHE_LINE_BYTES: usize = 64;
 /// How far ahead timestamps are prefetched.
 const PREFETCH_BYTES: usize = 16 * CACHE_LINE_BYTES;
@@ -31,10 +36,9 @@ pub(super) struct Touches {
     len: usize,
     /// Ages, until [`Self::compute_weights`] has replaced them.
     weights: Vec<f64>,
-    /// Twice the segment, and twice the index in the run's table. Addresses then need no shift.
-    segments: Vec<u32>,
+    /// Twice the index in the run's table of each touch of one slice. Addresses then need no shift.
     indexes: Vec<u32>,
-    /// The end and the segment of each span of touches. It begins where the previous one ends.
+    /// The end and the segment of each span of touches. It begins where the previous one ends, and is not empty.
     spans: Vec<(u32, u32)>,
     span_count: usize,
     limb_sums: Box<LimbSums>,
@@ -42,6 +46,15 @@ pub(super) struct Touches {
     /// The rows that were ever read, and those of them that failed their test.
     pub row_count: usize,
     pub mismatch_count: usize,
+}
+
+/// Consecutive rows of one piece.
+#[derive(Clone)]
+pub(super) struct Slice {
+    first_row: usize,
+    /// Their indexes in [`Touches`], and those of their spans.
+    touches: Range<usize>,
+    spans: Range<usize>,
 }
 
 /// Per limb, element `i + 8` is element `i` plus weight `i`. So the eight from `i` on add up to all weights before `i`.
@@ -81,7 +94,7 @@ impl Touches {
     }
 
     /// Appends a slice with the `rows` of `source`, none of which precedes the first window. It advances `edges`, which
-    /// must not be empty, past those that it crosses, and stops after the last. Returns the indexes of the slice's rows.
+    /// must not be empty, past those that it crosses, and stops after the last.
     #[inline(always)]
     pub fn add_slice<S: Simd>(
         &mut self,
@@ -90,67 +103,31 @@ impl Touches {
         decay: Decay,
         edge_ages: &[f64],
         edges: &mut Range<usize>,
-    ) -> Range<usize> {
-        const FLOAT_OFFSET: f64 = MAX_AGE as f64;
-        let (first_index, mut end) = (self.len, self.len + rows.len());
-        if self.weights.len() < end + 3 * BLOCK_LEN {
-            self.grow_lists(end + 3 * BLOCK_LEN);
+    ) -> Slice {
+        let (first_index, first_span, edge_ages) = (self.len, self.span_count, &edge_ages[..edges.end]);
+        let output = &mut grow_to(&mut self.weights, first_index + rows.len() + 2 * WEIGHED_LEN)[first_index..];
+        let min_age = edge_ages[edges.end - 1];
+        let mut len = unpack_ages(simd, (source, rows.clone(), codes), decay, min_age, output);
+        let (ages, spans) = (&output[..len], grow_to(&mut self.spans, first_span + edges.len() + 1));
+        let (mut span_start, mut span_count) = (0, first_span);
+        while let Some(&edge_age) = edge_ages.get(edges.start).filter(|age| **age >= ages[ages.len() - 1]) {
+            // The searches are independent of each other, so they overlap.
+            let span_end = ages.partition_point(|age| *age > edge_age);
+            spans[span_count] = ((first_index + span_end) as u32, edges.start as u32);
+            (span_count, span_start) = (span_count + usize::from(span_end > span_start), span_end);
+            edges.start += 1;
         }
-        let spans = grow_to(&mut self.spans, self.span_count + edges.len() + 1);
-        let (age_output, segment_output) =
-            (&mut self.weights[..end + 2 * BLOCK_LEN], &mut self.segments[..end + 2 * BLOCK_LEN]);
-        let (column, main_codes) = (&source.timestamps, &codes.as_slice()[0].codes);
-        let (mut unpacker, edge_ages) = (WideUnpacker::new(simd, column, rows.start), &edge_ages[..edges.end]);
-        let (mut code_address, code_stride) = (
-            main_codes.bytes().as_ptr().wrapping_add(rows.start * main_codes.width() as usize / 8 + CACHE_LINE_BYTES),
-            BLOCK_LEN / 8 * main_codes.width() as usize,
-        );
-        let (scale, base_age) = (-(column.scale() as f64), (decay.reference_time - column.base()) as f64);
-        let (mut edge, mut edge_age, mut span_count) = (edges.start, edge_ages[edges.start], self.span_count);
-        let (mut start, mut segment) = (first_index, u32x16::splat(simd, 2 * edge as u32));
-        'blocks: loop {
-            let (mut ages, output) = ([f64x8::splat(simd, 0.0); 2], &mut age_output[start..start + BLOCK_LEN]);
-            for (ages, output) in ages.iter_mut().zip(output.as_chunks_mut().0) {
-                unpacker.prefetch_ahead(PREFETCH_BYTES);
-                let ticks = (unpacker.read_next_raw() | FLOAT_OFFSET.to_bits()).bitcast::<f64x8<S>>() - FLOAT_OFFSET;
-                *ages = ticks.mul_add_precise(scale, base_age);
-                ages.store_array(output);
-            }
-            segment.store_slice(&mut segment_output[start..start + BLOCK_LEN]);
-            prefetch_address(code_address);
-            code_address = code_address.wrapping_add(code_stride);
-            if start + BLOCK_LEN >= end || output[BLOCK_LEN - 1] <= edge_age {
-                let row_bits = (1u64 << (end - start).min(BLOCK_LEN)) - 1;
-                loop {
-                    let later_bits =
-                        ages[0].simd_le(edge_age).to_bitmask() | ages[1].simd_le(edge_age).to_bitmask() << 8;
-                    if later_bits & row_bits == 0 {
-                        break;
-                    }
-                    let span_end = start + later_bits.trailing_zeros() as usize;
-                    if edge + 1 >= edge_ages.len() {
-                        (end, edges.end) = (span_end, edge);
-                        break 'blocks;
-                    }
-                    spans[span_count] = (span_end as u32, edge as u32);
-                    (span_count, edge) = (span_count + 1, edge + 1);
-                    (edge_age, segment) = (edge_ages[edge], segment + 2);
-                    segment.store_slice(&mut segment_output[span_end..span_end + BLOCK_LEN]);
-                }
-                if start + BLOCK_LEN >= end {
-                    break;
-                }
-            }
-            start += BLOCK_LEN;
+        spans[span_count] = ((first_index + len) as u32, edges.start as u32);
+        span_count += usize::from(edges.start < edges.end);
+        len = if edges.start < edges.end { len } else { span_start };
+        output[len..len + WEIGHED_LEN + LANE_COUNT].fill(decay.get_negligible_age());
+        let touches = first_index..first_index + len;
+        (self.span_count, self.len) = (span_count, touches.end.next_multiple_of(LANE_COUNT));
+        self.row_count += len;
+        if !source.test.accepts_all() && len > 0 {
+            self.remove_mismatches(source, rows.start, touches.clone(), decay.get_negligible_age());
         }
-        age_output[end..end + BLOCK_LEN].fill(decay.get_negligible_age());
-        spans[span_count] = (end as u32, edge as u32);
-        (edges.start, self.span_count, self.len) = (edge, span_count + 1, end.next_multiple_of(LANE_COUNT));
-        self.row_count += end - first_index;
-        if !source.test.accepts_all() && end > first_index {
-            self.remove_mismatches(source, rows.start, first_index..end, decay.get_negligible_age());
-        }
-        first_index..end
+        Slice { first_row: rows.start, touches, spans: first_span..span_count }
     }
 
     /// Gives `age` to the touches at `indexes` whose rows, from `first_row` on, fail the test of `source`.
@@ -167,40 +144,10 @@ impl Touches {
         });
     }
 
-    #[cold]
-    fn grow_lists(&mut self, len: usize) {
-        grow_to(&mut self.weights, len);
-        grow_to(&mut self.segments, len);
-        grow_to(&mut self.indexes, len);
-    }
-
-    /// Reads the table indexes of a `slice`, whose rows begin at `first_row`, and of its padding. Each is below
-    /// [`CodeColumns::count_indexes`]. It overwrites those of the next slice.
-    #[inline(always)]
-    pub fn read_indexes<S: Simd>(&mut self, simd: S, slice: Range<usize>, codes: &CodeColumns, first_row: usize) {
-        let blocks = self.indexes[slice.start..][..slice.len().next_multiple_of(BLOCK_LEN)].as_chunks_mut().0;
-        let [main_column, other_columns @ ..] = codes.as_slice() else { unreachable!("a breakdown has a field") };
-        other_columns.iter().for_each(|column| prefetch_row(&column.codes, first_row + 4 * BLOCK_LEN));
-        let mut unpacker = NarrowUnpacker::new(simd, &main_column.codes, first_row);
-        let (max_raw_code, factor, offset) = (main_column.max_raw_code, 2 * main_column.factor, 2 * codes.first_index);
-        for block in &mut *blocks {
-            (unpacker.read_next_raw().min(max_raw_code) * factor + offset).store_array(block);
-        }
-        for column in other_columns {
-            let mut unpacker = NarrowUnpacker::new(simd, &column.codes, first_row);
-            let (max_raw_code, factor) = (column.max_raw_code, 2 * column.factor);
-            for block in &mut *blocks {
-                unpacker.prefetch_ahead(4 * CACHE_LINE_BYTES);
-                (unpacker.read_next_raw().min(max_raw_code) * factor + u32x16::load_array_ref(simd, block))
-                    .store_array(block);
-            }
-        }
-    }
-
     /// Replaces all ages by weights, and adds those in fixed point to `segment_weights`, if it is given.
     #[inline(never)]
     pub fn compute_weights(&mut self, decay: Decay, segment_weights: Option<&mut [i128]>) {
-        let Some(weights) = self.weights.get_mut(..self.len.next_multiple_of(BLOCK_LEN)) else { return };
+        let Some(weights) = self.weights.get_mut(..self.len.next_multiple_of(WEIGHED_LEN)) else { return };
         dispatch!(Level::new(), simd => match segment_weights {
             Some(sums) => sum_spans(simd, decay, weights, &self.spans[..self.span_count], &mut self.limb_sums, sums),
             None => {
@@ -211,47 +158,137 @@ impl Touches {
         });
     }
 
-    /// Adds to `table` the weight of each touch of the `slice` times the rate of its segment.
-    ///
-    /// # Safety
-    ///
-    /// `rates` must have an element for each edge with which the slice was added. Its indexes must have been read from
-    /// columns that have no more of them than `table`.
+    /// Adds to `table`, at its `codes`, the weight of each touch of `slice` times the rate of its segment.
     #[inline(always)]
-    pub unsafe fn add_credits<S: Simd>(&self, simd: S, slice: Range<usize>, rates: &[Rate], table: &mut [[i64; 2]]) {
-        let (touches, offset) =
-            (slice.start..slice.end.next_multiple_of(LANE_COUNT), f64x2::splat(simd, ROUNDING_OFFSET));
-        let (rates, table) = (rates.as_flattened(), table.as_flattened_mut());
-        let weights = self.weights[touches.clone()].as_chunks::<LANE_COUNT>().0;
-        let segments = self.segments[touches.clone()].as_chunks::<LANE_COUNT>().0;
-        let indexes = self.indexes[touches].as_chunks::<LANE_COUNT>().0;
-        // The indexes are copied, so that their loads do not wait for the addresses of the stores.
-        for ((weights, segments), &indexes) in weights.iter().zip(segments).zip(indexes) {
-            for lane in 0..LANE_COUNT {
-                let (segment, index) = (segments[lane] as usize, indexes[lane] as usize);
-                // SAFETY: the caller guarantees both, and they are valid for the padding too.
-                let (rate, sums) =
-                    unsafe { (rates.get_unchecked(segment..segment + 2), table.get_unchecked_mut(index..index + 2)) };
-                let credit = f64x2::from_slice(simd, rate).mul_add_precise(weights[lane], offset).bitcast::<i64x2<S>>();
-                (i64x2::from_slice(simd, sums) + (credit - offset.bitcast::<i64x2<S>>())).store_slice(sums);
+    pub fn add_credits<S: Simd>(
+        &mut self,
+        simd: S,
+        (slice, codes): (&Slice, &CodeColumns),
+        rates: &[Rate],
+        table: &mut [[i64; 2]],
+    ) {
+        let (table, len) = (table[..codes.count_indexes()].as_flattened_mut(), slice.touches.len());
+        let padded_len = (len + CREDITED_LEN - 1).next_multiple_of(BLOCK_LEN);
+        let indexes = &mut grow_to(&mut self.indexes, padded_len)[..padded_len];
+        read_indexes(simd, codes, slice.first_row, indexes);
+        let (weights, mut start) = (&self.weights[slice.touches.start..], 0);
+        for &(end, segment) in &self.spans[slice.spans.clone()] {
+            let end = end as usize - slice.touches.start;
+            let (rate, padded_end) = (
+                f64x4::block_splat(f64x2::load_array(simd, rates[segment as usize])),
+                start + (end - start).next_multiple_of(CREDITED_LEN),
+            );
+            let (Some((last_weights, weights)), Some((last_indexes, indexes))) = (
+                weights[start..padded_end].as_chunks().0.split_last(),
+                indexes[start..padded_end].as_chunks().0.split_last(),
+            ) else {
+                unreachable!("a span has a touch")
+            };
+            let is_in_span =
+                i64x4::from_fn(simd, |lane| (CREDITED_LEN - lane) as i64).simd_gt((padded_end - end) as i64);
+            let last_weights = is_in_span.select(f64x4::load_array_ref(simd, last_weights), f64x4::splat(simd, 0.0));
+            // SAFETY: `read_indexes` has written the indexes, for a table of this length.
+            unsafe {
+                for (weights, indexes) in weights.iter().zip(indexes) {
+                    credit_touches(f64x4::load_array_ref(simd, weights), rate, *indexes, table);
+                }
+                credit_touches(last_weights, rate, *last_indexes, table);
             }
+            start = end;
         }
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let Self { weights, segments, indexes, spans, .. } = self;
-        get_heap_bytes(weights) + get_heap_bytes(segments) + get_heap_bytes(indexes) + get_heap_bytes(spans)
+        get_heap_bytes(&self.weights) + get_heap_bytes(&self.indexes) + get_heap_bytes(&self.spans)
+    }
+}
+
+/// Writes the ages of `rows` to `output`, in whole blocks, and stops after one that reaches `min_age`. Returns the number
+/// of the rows that it has read.
+#[inline(always)]
+fn unpack_ages<S: Simd>(
+    simd: S,
+    (source, rows, codes): (&Source, Range<usize>, &CodeColumns),
+    decay: Decay,
+    min_age: f64,
+    output: &mut [f64],
+) -> usize {
+    const FLOAT_OFFSET: f64 = MAX_AGE as f64;
+    let (column, main_codes) = (&source.timestamps, &codes.as_slice()[0].codes);
+    let (mut code_address, code_stride) = (
+        main_codes.bytes().as_ptr().wrapping_add(rows.start * main_codes.width() as usize / 8 + CACHE_LINE_BYTES),
+        BLOCK_LEN / 8 * main_codes.width() as usize,
+    );
+    let (scale, base_age) = (-(column.scale() as f64), (decay.reference_time - column.base()) as f64);
+    let (mut unpacker, mut len) = (WideUnpacker::new(simd, column, rows.start), 0);
+    for block in output[..rows.len().next_multiple_of(BLOCK_LEN)].as_chunks_mut::<BLOCK_LEN>().0 {
+        unpacker.prefetch_ahead(PREFETCH_BYTES);
+        for output in block.as_chunks_mut().0 {
+            let ticks = (unpacker.read_next_raw() | FLOAT_OFFSET.to_bits()).bitcast::<f64x8<S>>() - FLOAT_OFFSET;
+            ticks.mul_add_precise(scale, base_age).store_array(output);
+        }
+        prefetch_address(code_address);
+        (code_address, len) = (code_address.wrapping_add(code_stride), len + BLOCK_LEN);
+        if block[BLOCK_LEN - 1] <= min_age {
+            break;
+        }
+    }
+    len.min(rows.len())
+}
+
+/// Fills the whole blocks of `output` with twice the table index of each row from `first_row` on. Every index is below
+/// [`CodeColumns::count_indexes`], even past the last row.
+#[inline(always)]
+fn read_indexes<S: Simd>(simd: S, codes: &CodeColumns, first_row: usize, output: &mut [u32]) {
+    let blocks = output.as_chunks_mut().0;
+    let [main_column, other_columns @ ..] = codes.as_slice() else { unreachable!("a breakdown has a field") };
+    other_columns.iter().for_each(|column| prefetch_row(&column.codes, first_row + 4 * BLOCK_LEN));
+    let mut unpacker = NarrowUnpacker::new(simd, &main_column.codes, first_row);
+    let (max_raw_code, factor, offset) = (main_column.max_raw_code, 2 * main_column.factor, 2 * codes.first_index);
+    for block in &mut *blocks {
+        (unpacker.read_next_raw().min(max_raw_code) * factor + offset).store_array(block);
+    }
+    for column in other_columns {
+        let mut unpacker = NarrowUnpacker::new(simd, &column.codes, first_row);
+        let (max_raw_code, factor) = (column.max_raw_code, 2 * column.factor);
+        for block in &mut *blocks {
+            unpacker.prefetch_ahead(4 * CACHE_LINE_BYTES);
+            (unpacker.read_next_raw().min(max_raw_code) * factor + u32x16::load_array_ref(simd, block))
+                .store_array(block);
+        }
+    }
+}
+
+/// Adds each of `weights` times `rate`, which has one [`Rate`] twice, to the pair at its element of `indexes`.
+///
+/// # Safety
+///
+/// `table` must have two elements from each of `indexes` on.
+#[inline(always)]
+unsafe fn credit_touches<S: Simd>(weights: f64x4<S>, rate: f64x4<S>, indexes: [u32; CREDITED_LEN], table: &mut [i64]) {
+    let (simd, offset) = (rate.simd, ROUNDING_OFFSET.to_bits() as i64);
+    for first_lane in 0..2 {
+        let weights = f64x4::from_fn(simd, |lane| weights[first_lane + lane / 2 * 2]);
+        let (low, high) = (weights.mul_add_precise(rate, ROUNDING_OFFSET).bitcast::<i64x4<S>>() - offset).split();
+        for (credit, index) in [(low, indexes[first_lane] as usize), (high, indexes[first_lane + 2] as usize)] {
+            // SAFETY: the caller guarantees it.
+            let sums = unsafe { table.get_unchecked_mut(index..index + 2) };
+            (i64x2::from_slice(simd, sums) + credit).store_slice(sums);
+        }
     }
 }
 
 /// Replaces the ages of `block` by weights, and returns those.
 #[inline(always)]
-fn weigh_block<S: Simd>(simd: S, decay: Decay, block: &mut [f64; BLOCK_LEN]) -> [f64x8<S>; 2] {
-    let [first, second] = block.as_chunks_mut::<LANE_COUNT>().0 else { unreachable!("a block is two vectors") };
-    let weights =
-        decay.compute_vectors(simd, [f64x8::load_array_ref(simd, first), f64x8::load_array_ref(simd, second)]);
-    weights[0].store_array(first);
-    weights[1].store_array(second);
+fn weigh_block<S: Simd>(simd: S, decay: Decay, block: &mut [f64; WEIGHED_LEN]) -> [f64x8<S>; WEIGHED_VECTOR_COUNT] {
+    let (vectors, mut ages) = (block.as_chunks_mut::<LANE_COUNT>().0, [f64x8::splat(simd, 0.0); WEIGHED_VECTOR_COUNT]);
+    for (ages, vector) in ages.iter_mut().zip(&*vectors) {
+        *ages = f64x8::load_array_ref(simd, vector);
+    }
+    let weights = decay.compute_vectors(simd, ages);
+    for (weights, vector) in weights.iter().zip(vectors) {
+        weights.store_array(vector);
+    }
     weights
 }
 
@@ -270,9 +307,9 @@ fn sum_spans<S: Simd>(
         sums[0].store_slice(&mut high_sums[..LANE_COUNT]);
         sums[1].store_slice(&mut low_sums[..LANE_COUNT]);
         let [high_blocks, low_blocks] =
-            [&mut *high_sums, &mut *low_sums].map(|sums| sums[LANE_COUNT..].as_chunks_mut::<BLOCK_LEN>().0);
+            [&mut *high_sums, &mut *low_sums].map(|sums| sums[LANE_COUNT..].as_chunks_mut::<WEIGHED_LEN>().0);
         for ((block, high_block), low_block) in ages.as_chunks_mut().0.iter_mut().zip(high_blocks).zip(low_blocks) {
-            for (weights, start) in weigh_block(simd, decay, block).into_iter().zip([0, LANE_COUNT]) {
+            for (weights, start) in weigh_block(simd, decay, block).into_iter().zip([0, LANE_COUNT, 2 * LANE_COUNT]) {
                 let [high, low] = split_weights(weights);
                 sums = [sums[0] + high, sums[1] + low];
                 sums[0].store_slice(&mut high_block[start..start + LANE_COUNT]);

@@ -9,7 +9,6 @@ mod conversions;
 mod kernels;
 mod segments;
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use fearless_simd::{Level, Simd, dispatch};
@@ -17,7 +16,7 @@ use userseq_model::Timestamp;
 use userseq_model::query::{Attribution, AttributionModel};
 
 use self::conversions::{ConversionList, UserConversions};
-use self::kernels::{MAX_SLICE_ROWS, Touches, has_exact_ages};
+use self::kernels::{MAX_SLICE_ROWS, Slice, Touches, has_exact_ages};
 use self::segments::Segments;
 use super::CONVERSION;
 use super::credit::Totals;
@@ -54,8 +53,8 @@ pub(super) struct FusedDecay {
     conversions: ConversionList,
     segments: Segments,
     touches: Touches,
-    /// The slices in `touches`: the index of each one's run, those of its touches, and the length of that run's table.
-    slices: Vec<(usize, Range<usize>, usize)>,
+    /// The slices in `touches`, each after the index of its piece.
+    slices: Vec<(usize, Slice)>,
     sums: RunSums,
     /// Bounds the magnitude of all of `sums`.
     sum_bound: f64,
@@ -183,20 +182,19 @@ impl FusedDecay {
         let (decay, is_kept) = (Decay::new(self.half_life, last_time), row_count <= MAX_KEPT_ROWS);
         // A second pass weighs the touches again, after the rates are known.
         for pass in 0..2 - usize::from(is_kept) {
-            for &ClassPiece { class, cursor, codes } in &*pieces {
+            for (piece_index, &ClassPiece { class, cursor, codes }) in pieces.iter().enumerate() {
                 let mut edges = self.segments.find_edges(class, last_time - cursor.first_time);
                 for rows in split_rows(cursor.rows(), MAX_SLICE_ROWS) {
-                    let (first_row, edge_ages) = (rows.start, self.segments.get_edge_ages());
+                    let edge_ages = self.segments.get_edge_ages();
                     let slice =
                         self.touches.add_slice(simd, (cursor.source, rows, codes), decay, edge_ages, &mut edges);
                     if is_kept || pass > 0 {
-                        self.touches.read_indexes(simd, slice.clone(), codes, first_row);
-                        push_charged(&mut self.slices, (cursor.source.run_index, slice, codes.count_indexes()));
+                        push_charged(&mut self.slices, (piece_index, slice));
                     }
                     if !is_kept {
                         abort_if_cancelled();
                         self.touches.compute_weights(decay, (pass == 0).then_some(self.segments.get_weights()));
-                        self.add_credits();
+                        self.add_credits(pieces);
                     }
                     if edges.is_empty() {
                         break;
@@ -210,7 +208,7 @@ impl FusedDecay {
                 return false;
             }
         }
-        self.add_credits();
+        self.add_credits(pieces);
         true
     }
 
@@ -231,13 +229,13 @@ impl FusedDecay {
 
     /// Credits the touches that have been weighed, and removes them.
     #[inline(never)]
-    fn add_credits(&mut self) {
-        dispatch!(Level::new(), simd => for (run_index, slice, index_count) in self.slices.drain(..) {
-            let table = &mut self.sums.get_table(run_index)[..index_count];
-            // SAFETY: `attribute_user` has added these touches with `segments`, and read their indexes from columns
-            // that have `index_count` of them.
-            unsafe { self.touches.add_credits(simd, slice, self.segments.get_rates(), table) };
+    fn add_credits(&mut self, pieces: &[ClassPiece]) {
+        dispatch!(Level::new(), simd => for (piece_index, slice) in &self.slices {
+            let ClassPiece { cursor, codes, .. } = pieces[*piece_index];
+            let table = self.sums.get_table(cursor.source.run_index);
+            self.touches.add_credits(simd, (slice, codes), self.segments.get_rates(), table);
         });
+        self.slices.clear();
         self.touches.clear();
     }
 
