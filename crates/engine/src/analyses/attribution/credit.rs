@@ -171,13 +171,18 @@ impl Totals {
 
     #[inline]
     pub fn add_conversions(&mut self, values: impl Iterator<Item = i128>) {
-        let (mut credit, mut absolute_value) = (WholeCredit::default(), self.absolute_value);
+        // Carries are cheaper than saturating additions.
+        let (mut credit, mut absolute_value, mut is_too_large) =
+            (WholeCredit::default(), self.absolute_value as u128, false);
         for value in values {
             credit.add_conversion(value);
-            absolute_value = absolute_value.saturating_add(value.abs()).min(MAX_VALUE_SUM);
+            let has_overflowed;
+            (absolute_value, has_overflowed) = absolute_value.overflowing_add(value.unsigned_abs());
+            is_too_large |= has_overflowed;
         }
         self.all += credit.to_fixed();
-        self.absolute_value = absolute_value;
+        self.absolute_value =
+            if is_too_large { MAX_VALUE_SUM } else { absolute_value.min(MAX_VALUE_SUM as u128) as i128 };
     }
 
     #[inline]

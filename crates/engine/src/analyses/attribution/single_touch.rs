@@ -8,15 +8,17 @@ use super::super::grow_to;
 use super::CONVERSION;
 use super::credit::{FRACTION_BITS, Totals, WholeCredit};
 use super::tier::Tier;
-use super::touch_search::TouchSearch;
+use super::touch_search::{CursorSearch, FinderSearch, TouchSearch};
 use crate::ScanError;
 use crate::control::get_heap_bytes;
 use crate::scan::{
-    BatchScanner, Cursors, EventRef, EventSums, GroupSums, Grouper, MemoryCheck, Plan, UserBatch, WorkList,
+    BatchScanner, EventRef, EventSums, GroupSums, Grouper, MemoryCheck, Plan, Probes, UserBatch, UserSet, WorkList,
 };
 
 /// Conversions are attributed once this many are listed.
 const PENDING_CONVERSION_COUNT: usize = 256;
+/// The conversions of a user with a larger entry of them are merged with the touches.
+const MAX_SEARCHED_CONVERSION_COUNT: usize = 64;
 
 #[derive(Clone)]
 pub(crate) struct SingleTouchScanner {
@@ -29,6 +31,7 @@ pub(crate) struct SingleTouchScanner {
     /// If present, it replaces `grouper` and `credits`.
     sums: Option<EventSums>,
     totals: Totals,
+    probes: Probes,
 }
 
 impl SingleTouchScanner {
@@ -50,37 +53,32 @@ impl SingleTouchScanner {
             credits: Vec::new(),
             sums: EventSums::new(plan, models.len(), FRACTION_BITS).filter(|_| !is_sampling),
             totals: Totals::default(),
+            probes: Probes::default(),
         })
     }
 
     /// Credits the touches of the conversions of `search`, and removes these.
-    fn attribute_conversions<'a>(&mut self, search: &mut TouchSearch<'a>, selections: &[Cursors<'a>]) {
-        let Self { plan, tiers, models, grouper, credits, sums, totals } = self;
-        search
-            .conversions
-            .iter_mut()
-            .for_each(|conversion| conversion.value = totals.read_value(plan, conversion.value));
-        totals.add_conversions(search.conversions.iter().map(|conversion| conversion.value));
+    fn attribute_conversions<'a>(&mut self, search: &mut impl TouchSearch<'a>) {
+        let Self { plan, tiers, models, grouper, credits, sums, totals, .. } = self;
+        let conversions = search.get_conversions();
+        conversions.iter_mut().for_each(|conversion| conversion.value = totals.read_value(plan, conversion.value));
+        totals.add_conversions(conversions.iter().map(|conversion| conversion.value));
         let (mut touches, mut values, mut groups) = (Vec::new(), Vec::new(), Vec::new());
-        for (tier_index, Tier { first_selection, lookbacks }) in tiers.iter().enumerate() {
+        for (tier_index, tier) in tiers.iter().enumerate() {
             if tier_index > 0 {
                 search.remove_attributed();
             }
             for (model_index, model) in models.iter().enumerate() {
                 match model {
-                    AttributionModel::FirstTouch => {
-                        search.find_touches::<true>(&selections[*first_selection..], lookbacks)
-                    }
-                    _ => search.find_touches::<false>(&selections[*first_selection..], lookbacks),
+                    AttributionModel::FirstTouch => search.find_touches::<true>(tier),
+                    _ => search.find_touches::<false>(tier),
                 }
-                touches.assign_selected(search.conversions.iter().map(|conversion| {
-                    conversion.touch.prefetch_fields(plan.breakdown.len());
+                let conversions = &*search.get_conversions();
+                touches.assign_selected(conversions.iter().map(|conversion| {
                     // The period is that of the conversion.
                     (conversion.has_touch(), EventRef { time: conversion.time, ..conversion.touch })
                 }));
-                values.assign_selected(
-                    search.conversions.iter().map(|conversion| (conversion.has_touch(), conversion.value)),
-                );
+                values.assign_selected(conversions.iter().map(|conversion| (conversion.has_touch(), conversion.value)));
                 // Every model attributes the same conversions.
                 if model_index == 0 {
                     let mut attributed = WholeCredit::default();
@@ -91,6 +89,7 @@ impl SingleTouchScanner {
                     sums.add_events(model_index, &touches, &values);
                     continue;
                 }
+                touches.iter().for_each(|touch| touch.prefetch_fields(plan.breakdown.len()));
                 grouper.list_groups(&touches, &mut groups);
                 let credits = grow_to(credits, grouper.group_count() * models.len());
                 for (group, value) in groups.iter().zip(&values) {
@@ -107,26 +106,45 @@ impl BatchScanner for SingleTouchScanner {
 
     const HAS_LARGE_UNITS: bool = true;
 
+    fn scan_set(&mut self, mut users: UserSet, check_memory: MemoryCheck) -> Result<(), ScanError> {
+        let large_users = users.split_off_large_users(CONVERSION, MAX_SEARCHED_CONVERSION_COUNT);
+        let selection_count = self.tiers.iter().map(|tier| tier.lookbacks.len()).sum::<usize>() + 1;
+        let finders = Vec::from_iter((0..selection_count).map(|index| users.create_finder(index)));
+        let (mut probes, range) = (std::mem::take(&mut self.probes), self.plan.range.clone());
+        let mut search = FinderSearch::new(&finders, &mut probes);
+        users.visit_events(CONVERSION, &range, |events| {
+            search.add_conversions(events, self.plan.operand.is_some());
+            if search.get_conversions().len() >= PENDING_CONVERSION_COUNT {
+                self.attribute_conversions(&mut search);
+            }
+        });
+        self.attribute_conversions(&mut search);
+        self.probes = probes;
+        check_memory(self.memory_bytes())?;
+        self.scan_batches(large_users, check_memory)
+    }
+
     fn scan_batch(&mut self, mut batch: UserBatch, _: MemoryCheck) -> Result<(), ScanError> {
         batch.narrow_to(CONVERSION, &self.plan.range);
         let (mut search, end_time, has_value) =
-            (TouchSearch::default(), self.plan.range.end, self.plan.operand.is_some());
+            (CursorSearch::new(&batch.selections), self.plan.range.end, self.plan.operand.is_some());
         for &user in &batch.users {
             for piece in batch.selections[CONVERSION].iter_pieces(user).filter(|piece| piece.first_time < end_time) {
                 piece.for_each_chunk(piece.rows(), |chunk| {
                     search.add_conversions(user, chunk, has_value);
-                    if search.conversions.len() >= PENDING_CONVERSION_COUNT {
-                        self.attribute_conversions(&mut search, &batch.selections);
+                    if search.get_conversions().len() >= PENDING_CONVERSION_COUNT {
+                        self.attribute_conversions(&mut search);
                     }
                 });
             }
         }
-        self.attribute_conversions(&mut search, &batch.selections);
+        self.attribute_conversions(&mut search);
         Ok(())
     }
 
     fn memory_bytes(&self) -> usize {
         self.grouper.memory_bytes()
+            + self.probes.memory_bytes()
             + get_heap_bytes(&self.credits)
             + self.sums.as_ref().map_or(0, EventSums::memory_bytes)
     }

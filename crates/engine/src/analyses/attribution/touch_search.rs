@@ -5,7 +5,10 @@ use std::ops::Range;
 
 use userseq_model::Timestamp;
 
-use crate::scan::{Chunk, ChunkBuffer, Cursors, EventRef, NEVER, Piece, Seek, rank_times, seek_all};
+use super::tier::Tier;
+use crate::scan::{
+    Chunk, ChunkBuffer, Cursors, EventFinder, EventRef, NEVER, Piece, Probes, Seek, iter_bits, rank_times, seek_all,
+};
 
 /// From this many conversions on, a run is read by vectors and its touches are bounded before they are searched.
 const LONG_RUN_LEN: usize = 16;
@@ -51,9 +54,90 @@ impl<'a> Conversion<'a> {
     }
 }
 
+/// A list of conversions, and a way to find their touches.
+pub(super) trait TouchSearch<'a> {
+    fn get_conversions(&mut self) -> &mut [Conversion<'a>];
+
+    /// Offers each conversion its best touch in every class of `tier`.
+    fn offer_touches<const IS_FIRST: bool>(&mut self, tier: &Tier);
+
+    /// Removes the conversions that have a touch.
+    fn remove_attributed(&mut self);
+
+    fn clear(&mut self);
+
+    /// Sets the touch of each conversion to its best one in `tier`.
+    fn find_touches<const IS_FIRST: bool>(&mut self, tier: &Tier) {
+        let no_time = if IS_FIRST { NEVER } else { -NEVER };
+        self.get_conversions().iter_mut().for_each(|conversion| conversion.touch.time = no_time);
+        self.offer_touches::<IS_FIRST>(tier);
+    }
+}
+
+/// Searches for each conversion alone, straight in the columns. That is faster for a user with few conversions.
+pub(super) struct FinderSearch<'a, 'b> {
+    conversions: Vec<Conversion<'a>>,
+    /// The number of the user of each conversion.
+    users: Vec<u32>,
+    /// Indexed by selection.
+    finders: &'b [EventFinder<'a>],
+    probes: &'b mut Probes,
+}
+
+impl<'a, 'b> FinderSearch<'a, 'b> {
+    pub fn new(finders: &'b [EventFinder<'a>], probes: &'b mut Probes) -> Self {
+        Self { conversions: Vec::new(), users: Vec::new(), finders, probes }
+    }
+
+    /// All `events` have one source, and each follows the number of its user.
+    pub fn add_conversions(&mut self, events: &[(u32, EventRef<'a>)], has_value: bool) {
+        let values = events.first().filter(|_| has_value).map(|(_, event)| event.source.get_operand());
+        self.users.extend(events.iter().map(|(user, _)| *user));
+        self.conversions.extend(events.iter().map(|&(_, event)| Conversion {
+            time: event.time,
+            value: values.map_or(0, |values| values.get_addend(event.row)),
+            touch: event,
+        }));
+    }
+}
+
+impl<'a> TouchSearch<'a> for FinderSearch<'a, '_> {
+    fn get_conversions(&mut self) -> &mut [Conversion<'a>] {
+        &mut self.conversions
+    }
+
+    fn offer_touches<const IS_FIRST: bool>(&mut self, tier: &Tier) {
+        let Self { conversions, users, finders, probes } = self;
+        for (finder, &lookback) in finders[tier.first_selection..].iter().zip(&tier.lookbacks) {
+            probes.assign_listed(conversions.iter().map(|&Conversion { time, touch, .. }| match IS_FIRST {
+                true => (time - lookback, time.min(touch.time)),
+                false => ((time - lookback).max(touch.time), time),
+            }));
+            finder.find_listed_events::<IS_FIRST>(probes, users);
+            for index in iter_bits(&probes.found_users) {
+                conversions[index].offer_touch::<IS_FIRST>(finder.get_event::<IS_FIRST>(probes, index), lookback);
+            }
+        }
+    }
+
+    fn remove_attributed(&mut self) {
+        let mut conversions = self.conversions.iter();
+        self.users.retain(|_| conversions.next().is_some_and(|conversion| !conversion.has_touch()));
+        self.conversions.retain(|conversion| !conversion.has_touch());
+    }
+
+    fn clear(&mut self) {
+        self.conversions.clear();
+        self.users.clear();
+    }
+}
+
+/// Searches the cursors of a batch, and merges them with the conversions of a user who has many.
 #[derive(Default)]
-pub(super) struct TouchSearch<'a> {
-    pub conversions: Vec<Conversion<'a>>,
+pub(super) struct CursorSearch<'a, 'b> {
+    conversions: Vec<Conversion<'a>>,
+    /// Indexed by selection.
+    selections: &'b [Cursors<'a>],
     /// The user and the indexes of each *run*: conversions of one user that ascend in time.
     runs: Vec<(u32, Range<usize>)>,
     seeks: Vec<Seek>,
@@ -65,10 +149,9 @@ pub(super) struct TouchSearch<'a> {
     ranks: Vec<u32>,
 }
 
-impl<'a> TouchSearch<'a> {
-    pub fn clear(&mut self) {
-        self.conversions.clear();
-        self.runs.clear();
+impl<'a, 'b> CursorSearch<'a, 'b> {
+    pub fn new(selections: &'b [Cursors<'a>]) -> Self {
+        Self { selections, ..Self::default() }
     }
 
     #[inline]
@@ -89,38 +172,6 @@ impl<'a> TouchSearch<'a> {
                 value: get_value(event.row),
                 touch,
             }));
-        }
-    }
-
-    /// Removes the conversions that have a touch.
-    pub fn remove_attributed(&mut self) {
-        let mut end = 0;
-        self.runs.retain_mut(|(_, indexes)| {
-            let count = self.conversions[indexes.clone()].iter().filter(|conversion| !conversion.has_touch()).count();
-            (*indexes, end) = (end..end + count, end + count);
-            count > 0
-        });
-        self.conversions.retain(|conversion| !conversion.has_touch());
-    }
-
-    /// Sets the touch of each conversion, given the touches of each class and its lookback.
-    pub fn find_touches<const IS_FIRST: bool>(&mut self, classes: &[Cursors<'a>], lookbacks: &[i64]) {
-        let no_time = if IS_FIRST { NEVER } else { -NEVER };
-        self.conversions.iter_mut().for_each(|conversion| conversion.touch.time = no_time);
-        for (touches, &lookback) in classes.iter().zip(lookbacks) {
-            (0..self.runs.len()).for_each(|run_index| self.visit_cursors::<IS_FIRST>(run_index, touches, lookback));
-            let (cursors, conversions) = (touches.as_slice(), &mut self.conversions[..]);
-            seek_all(cursors, &mut self.seeks);
-            if touches.is_filtered() {
-                self.seeks.iter().for_each(|seek| cursors[seek.cursor_index as usize].prefetch_test(seek.row as usize));
-            }
-            for (seek, index) in self.seeks.iter().zip(&self.seek_indexes) {
-                if let Some(event) = cursors[seek.cursor_index as usize].find_adjacent::<IS_FIRST>(seek.row as usize) {
-                    conversions[*index].offer_touch::<IS_FIRST>(event, lookback);
-                }
-            }
-            self.seeks.clear();
-            self.seek_indexes.clear();
         }
     }
 
@@ -185,6 +236,45 @@ impl<'a> TouchSearch<'a> {
             run.iter_mut().for_each(|conversion| conversion.offer_touch::<IS_FIRST>(event, lookback));
         }
         true
+    }
+}
+
+impl<'a> TouchSearch<'a> for CursorSearch<'a, '_> {
+    fn get_conversions(&mut self) -> &mut [Conversion<'a>] {
+        &mut self.conversions
+    }
+
+    fn remove_attributed(&mut self) {
+        let mut end = 0;
+        self.runs.retain_mut(|(_, indexes)| {
+            let count = self.conversions[indexes.clone()].iter().filter(|conversion| !conversion.has_touch()).count();
+            (*indexes, end) = (end..end + count, end + count);
+            count > 0
+        });
+        self.conversions.retain(|conversion| !conversion.has_touch());
+    }
+
+    fn offer_touches<const IS_FIRST: bool>(&mut self, tier: &Tier) {
+        for (touches, &lookback) in self.selections[tier.first_selection..].iter().zip(&tier.lookbacks) {
+            (0..self.runs.len()).for_each(|run_index| self.visit_cursors::<IS_FIRST>(run_index, touches, lookback));
+            let (cursors, conversions) = (touches.as_slice(), &mut self.conversions[..]);
+            seek_all(cursors, &mut self.seeks);
+            if touches.is_filtered() {
+                self.seeks.iter().for_each(|seek| cursors[seek.cursor_index as usize].prefetch_test(seek.row as usize));
+            }
+            for (seek, index) in self.seeks.iter().zip(&self.seek_indexes) {
+                if let Some(event) = cursors[seek.cursor_index as usize].find_adjacent::<IS_FIRST>(seek.row as usize) {
+                    conversions[*index].offer_touch::<IS_FIRST>(event, lookback);
+                }
+            }
+            self.seeks.clear();
+            self.seek_indexes.clear();
+        }
+    }
+
+    fn clear(&mut self) {
+        self.conversions.clear();
+        self.runs.clear();
     }
 }
 

@@ -102,6 +102,11 @@ impl<'a> RowTest<'a> {
         self.accepts_all() || matches!(self, Self::ByteCodes(test) if test.is_match(row))
     }
 
+    #[inline(always)]
+    pub fn is_match(&self, row: usize) -> bool {
+        if let Self::ByteCodes(test) = self { test.is_match(row) } else { self.match_word(row..row + 1) != 0 }
+    }
+
     /// Returns the first of `rows` that passes, or their end.
     #[inline(always)]
     pub fn find_match<S: Simd>(&self, simd: S, rows: Range<usize>) -> usize {

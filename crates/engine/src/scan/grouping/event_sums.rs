@@ -14,6 +14,8 @@ use crate::scan::{EventRef, GroupSums, IdLayout, Plan, SharedIdTables};
 const IDS_PER_EVENT: usize = 32;
 /// The fewest events that share one lock of a table.
 const MIN_FLUSHED_LEN: usize = 2048;
+/// How many events ahead their fields are loaded.
+const PREFETCH_DISTANCE: usize = 32;
 /// Bounds the memory of a table.
 const MAX_RUN_INDEX_COUNT: usize = 1 << 20;
 
@@ -51,9 +53,14 @@ impl EventSums {
         let start = ids.len();
         reserve_charged(ids, start + events.len());
         reserve_charged(rows, start + events.len());
-        ids.extend(events.iter().map(|event| match &event.source.fields[layout.main_index] {
-            FieldColumn::Text { codes, ids } => ids.prefetch_id(codes.get(event.row) as u32),
-            _ => 0,
+        let prefetch_fields = |event: &EventRef| event.prefetch_fields(self.plan.breakdown.len());
+        events.iter().take(PREFETCH_DISTANCE).for_each(prefetch_fields);
+        ids.extend(events.iter().enumerate().map(|(index, event)| {
+            events.get(index + PREFETCH_DISTANCE).into_iter().for_each(prefetch_fields);
+            match &event.source.fields[layout.main_index] {
+                FieldColumn::Text { codes, ids } => ids.prefetch_id(codes.get(event.row) as u32),
+                _ => 0,
+            }
         }));
         for (id, event) in ids[start..].iter_mut().zip(events) {
             *id = match &event.source.fields[layout.main_index] {

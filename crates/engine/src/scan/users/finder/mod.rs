@@ -5,6 +5,7 @@
 //! costs it a few instructions for 64 users.
 
 mod groups;
+mod listed;
 mod probes;
 mod spans;
 
@@ -86,20 +87,17 @@ impl<'a> IndexedSource<'a> {
         clamp(self.words.start)..clamp(self.words.end)
     }
 
-    /// Loads the entries of `words` of `probes`, once, if many are probed. The processor would not detect such short streams.
-    fn prefetch_entries(&self, probes: &Probes, words: &Range<usize>) {
-        let unit_words = probes.first_word + words.start..probes.first_word + words.end;
+    /// Loads the entries of the users in `unit_words`, once, if `count_probes` says that many are probed. The processor
+    /// would not detect such short streams.
+    #[inline]
+    fn prefetch_entries(&self, unit_words: Range<usize>, count_probes: impl FnOnce() -> usize) {
         let entries = self.first_entries[unit_words.start] as usize..self.first_entries[unit_words.end] as usize;
-        if entries.end > self.prefetched_end.get() {
-            let pairs = probes.users[words.clone()].iter().zip(&self.bound.users[unit_words]);
-            let probe_count: usize = simd::vectorize(
-                #[inline(always)]
-                || pairs.map(|(users, valid_users)| (users & valid_users).count_ones() as usize).sum(),
-            );
-            if probe_count * MAX_ENTRIES_PER_PREFETCHED_PROBE >= entries.len() {
-                self.prefetched_end.set(entries.end);
-                let columns = self.bound.outer_times.iter().chain([&self.bound.row_offsets]);
-                columns.for_each(|column| simd::prefetch_rows(column, entries.clone()));
+        if entries.end > self.prefetched_end.get()
+            && simd::vectorize(count_probes) * MAX_ENTRIES_PER_PREFETCHED_PROBE >= entries.len()
+        {
+            self.prefetched_end.set(entries.end);
+            for column in [&self.bound.outer_times[0], &self.bound.outer_times[1], &self.bound.row_offsets] {
+                simd::prefetch_rows(column, entries.clone());
             }
         }
     }
@@ -108,8 +106,20 @@ impl<'a> IndexedSource<'a> {
     /// user to their entry.
     #[inline(always)]
     fn select_users<S: Simd>(&self, simd: S, probes: &Probes, word: usize) -> (u64, impl Fn(usize) -> usize + use<S>) {
-        let (unit_word, (first_time, last_time)) = (probes.first_word + word, self.bound.source.section.time_range());
-        let mut users = probes.users[word] & self.bound.users[unit_word];
+        let unit_word = probes.first_word + word;
+        let users = self.retain_overlapping(simd, probes, word, probes.users[word] & self.bound.users[unit_word]);
+        let (first_entry, entry_users) = (self.first_entries[unit_word] as usize, self.bound.entry_users[unit_word]);
+        (
+            users,
+            #[inline(always)]
+            move |bit| first_entry + (entry_users & ((1 << bit) - 1)).count_ones() as usize,
+        )
+    }
+
+    /// Returns `users`, which are bits of a word of `probes`, without most of those whose times miss the source's.
+    #[inline(always)]
+    fn retain_overlapping<S: Simd>(&self, simd: S, probes: &Probes, word: usize, mut users: u64) -> u64 {
+        let (first_time, last_time) = self.bound.source.section.time_range();
         if users.count_ones() >= MIN_TESTED_USER_COUNT {
             let [min_times, max_times] =
                 [&probes.min_times, &probes.max_times].map(|times| &times[word * WORD_BITS..][..WORD_BITS]);
@@ -119,12 +129,7 @@ impl<'a> IndexedSource<'a> {
                 users &= !(is_outside.to_bitmask() << offset);
             }
         }
-        let (first_entry, entry_users) = (self.first_entries[unit_word] as usize, self.bound.entry_users[unit_word]);
-        (
-            users,
-            #[inline(always)]
-            move |bit| first_entry + (entry_users & ((1 << bit) - 1)).count_ones() as usize,
-        )
+        users
     }
 
     /// Takes words from the front of `words`, and lists a span for each of their probes whose entry has its first row
@@ -202,7 +207,13 @@ impl<'a> IndexedSource<'a> {
         let (mut words, mut list) =
             (self.find_words(probes), probes.spans.take().unwrap_or_else(|| SpanList::new().into()));
         if !words.is_empty() {
-            self.prefetch_entries(probes, &words);
+            let unit_words = probes.first_word + words.start..probes.first_word + words.end;
+            let pairs = probes.users[words.clone()].iter().zip(&self.bound.users[unit_words.clone()]);
+            self.prefetch_entries(
+                unit_words,
+                #[inline(always)]
+                || pairs.map(|(users, valid_users)| (users & valid_users).count_ones() as usize).sum(),
+            );
         }
         while !words.is_empty() {
             let len = match takes_times {
@@ -249,34 +260,50 @@ impl<'a> EventFinder<'a> {
     ) {
         abort_if_cancelled();
         probes.found_users.fill(0);
-        for rank in 0..self.sources.len() {
-            let source_index = if IS_FIRST { rank } else { self.sources.len() - 1 - rank };
-            let (indexed, source) = (&self.sources[source_index], &self.sources[source_index].bound.source);
-            if Some(indexed.bound.block_index) == skipped_block {
-                continue;
+        for source_index in self.order_sources::<IS_FIRST>() {
+            let indexed = &self.sources[source_index];
+            if Some(indexed.bound.block_index) != skipped_block {
+                let takes_times = !FINDS_EVENTS && indexed.bound.source.test.accepts_all();
+                indexed.visit_spans::<IS_FIRST>(probes, takes_times, |probes, list, len| {
+                    self.search_spans::<IS_FIRST, FINDS_EVENTS>(source_index, probes, list, len);
+                });
             }
-            indexed.visit_spans::<IS_FIRST>(probes, !FINDS_EVENTS && source.test.accepts_all(), |probes, list, len| {
-                let mut len = indexed.narrow_spans::<IS_FIRST>(probes, list, len);
-                if !source.test.accepts_all() {
-                    len = list.skip_mismatches::<IS_FIRST>(len, source);
+        }
+    }
+
+    /// Iterates over the indexes of the sources, from the one that is most likely to have the event sought.
+    fn order_sources<const IS_FIRST: bool>(&self) -> impl Iterator<Item = usize> {
+        (0..self.sources.len()).map(|rank| if IS_FIRST { rank } else { self.sources.len() - 1 - rank })
+    }
+
+    /// Searches the first `len` spans of `list`, which are of the source at `source_index`, and narrows their probes.
+    #[inline(always)]
+    fn search_spans<const IS_FIRST: bool, const FINDS_EVENTS: bool>(
+        &self,
+        source_index: usize,
+        probes: &mut Probes,
+        list: &mut SpanList,
+        len: usize,
+    ) {
+        let (indexed, source) = (&self.sources[source_index], &self.sources[source_index].bound.source);
+        let mut len = indexed.narrow_spans::<IS_FIRST>(probes, list, len);
+        if !source.test.accepts_all() {
+            len = list.skip_mismatches::<IS_FIRST>(len, source);
+        }
+        let Probes { min_times, max_times, found_users, events, .. } = probes;
+        let (times, found_users) = (&mut (if IS_FIRST { max_times } else { min_times })[..], &mut found_users[..]);
+        for span in &list.spans[..len] {
+            let (user, event) =
+                (span.user_index as usize, (source_index as u32, get_outer_row::<IS_FIRST>(span) as u32));
+            let mut is_found = if IS_FIRST { span.time <= times[user] } else { span.time >= times[user] };
+            if FINDS_EVENTS {
+                if span.time == times[user] && found_users[user / WORD_BITS] >> (user % WORD_BITS) & 1 != 0 {
+                    is_found = self.is_before(event, events[user], span.time) == IS_FIRST;
                 }
-                let Probes { min_times, max_times, found_users, events, .. } = probes;
-                let (times, found_users) =
-                    (&mut (if IS_FIRST { max_times } else { min_times })[..], &mut found_users[..]);
-                for span in &list.spans[..len] {
-                    let (user, event) =
-                        (span.user_index as usize, (source_index as u32, get_outer_row::<IS_FIRST>(span) as u32));
-                    let mut is_found = if IS_FIRST { span.time <= times[user] } else { span.time >= times[user] };
-                    if FINDS_EVENTS {
-                        if span.time == times[user] && found_users[user / WORD_BITS] >> (user % WORD_BITS) & 1 != 0 {
-                            is_found = self.is_before(event, events[user], span.time) == IS_FIRST;
-                        }
-                        events[user] = select_unpredictable(is_found, event, events[user]);
-                    }
-                    times[user] = select_unpredictable(is_found, span.time, times[user]);
-                    found_users[user / WORD_BITS] |= u64::from(is_found) << (user % WORD_BITS);
-                }
-            });
+                events[user] = select_unpredictable(is_found, event, events[user]);
+            }
+            times[user] = select_unpredictable(is_found, span.time, times[user]);
+            found_users[user / WORD_BITS] |= u64::from(is_found) << (user % WORD_BITS);
         }
     }
 

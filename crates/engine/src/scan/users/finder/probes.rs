@@ -49,6 +49,20 @@ impl Probes {
         fill_times(&mut self.max_times, users.words, times.end - 1);
     }
 
+    /// Replaces the probes by one for each first and last time of `times`, for a search of listed users.
+    #[inline]
+    pub fn assign_listed(&mut self, times: impl ExactSizeIterator<Item = (Timestamp, Timestamp)>) {
+        let (len, word_count) = (times.len(), times.len().div_ceil(WORD_BITS));
+        self.users = Bitmap::from_range(0..len).into_words();
+        self.found_users.splice(.., std::iter::repeat_n(0, word_count));
+        self.events.resize(word_count * WORD_BITS, (0, 0));
+        self.min_times.resize(word_count * WORD_BITS, 0);
+        self.max_times.resize(word_count * WORD_BITS, 0);
+        for ((min_time, max_time), times) in self.min_times.iter_mut().zip(&mut self.max_times).zip(times) {
+            (*min_time, *max_time) = times;
+        }
+    }
+
     /// Returns the index among the finder's sources of the event that was found for the user at `index`.
     #[inline]
     pub fn get_source_index(&self, index: usize) -> usize {

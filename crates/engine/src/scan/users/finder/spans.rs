@@ -47,6 +47,10 @@ struct Seek {
     end: u32,
     /// A time, and later the least raw value that is not before it.
     target: i64,
+    /// The first sample that is not below the target is one of those from `first_sample` on, and at most
+    /// `sample_count` later.
+    first_sample: u32,
+    sample_count: u32,
 }
 
 #[derive(Clone)]
@@ -74,29 +78,25 @@ impl SpanList {
         for (span, span_index) in spans[..len].iter().zip(0..) {
             let (bound, Span { start, end, time, .. }) = (get_bound(span.user_index as usize), *span);
             seeks[seek_count % CAPACITY] =
-                Seek { span_index, start, end: end - 1, target: bound + i64::from(!IS_START) };
+                Seek { span_index, start, end: end - 1, target: bound + i64::from(!IS_START), ..Seek::default() };
             seek_count += usize::from(if IS_START { time < bound } else { time > bound });
         }
         let seeks = &mut seeks[..seek_count];
         let (mut unpacker, converter) = (WideUnpacker::new(simd, &timestamps, 0), RawConverter::new(&timestamps));
-        let step_count = samples.map_or(0, |samples| count_fixed_steps(&samples));
-        // The loop has three stages, each of which loads what the next one reads.
-        for index in 0..if seeks.is_empty() { 0 } else { seeks.len() + 2 * PREFETCH_DISTANCE } {
-            if let Some((samples, seek)) = samples.zip(seeks.get(index)) {
-                let end = seek.end.max(seek.start + (COMPARED_COUNT * ROWS_PER_TIME_SAMPLE) as u32);
-                for row in [seek.start, seek.start.midpoint(end), end] {
-                    prefetch_address(samples.keys.as_ptr().wrapping_add(row as usize / ROWS_PER_TIME_SAMPLE).cast());
-                }
-            }
-            if let Some(seek) = seeks.get_mut(index.wrapping_sub(PREFETCH_DISTANCE)) {
-                seek.target = converter.convert_time(seek.target);
+        seeks.iter_mut().for_each(|seek| seek.target = converter.convert_time(seek.target));
+        if let Some(samples) = samples {
+            bisect_samples(seeks, samples);
+        }
+        // The loop has two stages, the first of which loads what the second reads.
+        for index in 0..if seeks.is_empty() { 0 } else { seeks.len() + PREFETCH_DISTANCE } {
+            if let Some(seek) = seeks.get_mut(index) {
                 if let Some(samples) = samples {
-                    search_samples(simd, seek, samples, step_count);
+                    compare_samples(simd, seek, samples);
                 }
                 prefetch_row(&timestamps, seek.start as usize / 8 * 8);
                 prefetch_row(&timestamps, seek.end.max(seek.start / 8 * 8 + READ_ROWS) as usize);
             }
-            if let Some(seek) = seeks.get(index.wrapping_sub(2 * PREFETCH_DISTANCE)) {
+            if let Some(seek) = seeks.get(index.wrapping_sub(PREFETCH_DISTANCE)) {
                 let (row, span) =
                     (search_rows(*seek, &timestamps, &mut unpacker), &mut spans[seek.span_index as usize % CAPACITY]);
                 *(if IS_START { &mut span.start } else { &mut span.end }) = row as u32;
@@ -185,30 +185,45 @@ impl RawConverter {
     }
 }
 
-/// Returns how many steps of bisection leave [`COMPARED_COUNT`] samples of nearly every entry. Every search takes that
-/// many, since the end of a loop that depends on the data would be mispredicted.
-fn count_fixed_steps(samples: &TimeSamples) -> u32 {
-    const MAX_SIZE_RATIO: usize = 3;
-    (MAX_SIZE_RATIO * samples.keys.len() / samples.entry_count / COMPARED_COUNT).next_power_of_two().ilog2().min(4)
+/// Leaves each of `seeks` at most [`COMPARED_COUNT`] samples, and starts loading those. All seeks take one step before any
+/// takes the next, so their cache misses overlap, and no branch depends on the size of an entry.
+#[inline(always)]
+fn bisect_samples(seeks: &mut [Seek], TimeSamples { keys, shift, .. }: TimeSamples) {
+    let prefetch_step = |seek: &Seek| {
+        let (is_open, first_key) =
+            (seek.sample_count as usize > COMPARED_COUNT, keys.as_ptr().wrapping_add(seek.first_sample as usize));
+        for offset in [0, COMPARED_COUNT - 1] {
+            let offset = select_unpredictable(is_open, seek.sample_count as usize / 2, offset);
+            prefetch_address(first_key.wrapping_add(offset).cast());
+        }
+        usize::from(is_open)
+    };
+    let (mut open_indexes, mut open_count) = ([0u16; CAPACITY], 0);
+    for (seek, index) in seeks.iter_mut().zip(0..) {
+        let [first, end] = [seek.start, seek.end].map(|row| (row as usize).div_ceil(ROWS_PER_TIME_SAMPLE) as u32);
+        (seek.first_sample, seek.sample_count, open_indexes[open_count % CAPACITY]) = (first, end - first, index);
+        open_count += prefetch_step(seek);
+    }
+    while open_count > 0 {
+        for position in 0..std::mem::take(&mut open_count) {
+            let index = open_indexes[position % CAPACITY];
+            let seek = &mut seeks[usize::from(index)];
+            let half = seek.sample_count / 2;
+            let is_below = keys[(seek.first_sample + half) as usize] < (seek.target >> shift) as u32;
+            seek.first_sample += select_unpredictable(is_below, half, 0);
+            (seek.sample_count, open_indexes[open_count % CAPACITY]) = (seek.sample_count - half, index);
+            open_count += prefetch_step(seek);
+        }
+    }
 }
 
-/// Moves the bounds of `seek` to the samples around its target.
+/// Moves the bounds of `seek`, whose samples are [bisected](bisect_samples), to the samples around its target.
 #[inline(always)]
-fn search_samples<S: Simd>(simd: S, seek: &mut Seek, TimeSamples { keys, shift, .. }: TimeSamples, step_count: u32) {
-    let target_key = (seek.target >> shift) as u32;
-    // The first sample that is not below the target is one of those from `first` to `first + count`, inclusive.
-    let mut first = (seek.start as usize).div_ceil(ROWS_PER_TIME_SAMPLE);
-    let (mut count, mut step) = ((seek.end as usize).div_ceil(ROWS_PER_TIME_SAMPLE) - first, 0);
-    let (start, end) = (first, first + count);
-    while (step < step_count) | (count > COMPARED_COUNT) {
-        let half = count / 2;
-        first = select_unpredictable(keys[first + half] < target_key, first + half, first);
-        (count, step) = (count - half, step + 1);
-    }
-    // The vector stays within the prefetched samples, if those are enough.
-    let offset = first.min(end.saturating_sub(COMPARED_COUNT).max(start));
-    let is_below = u32x16::from_slice(simd, &keys[offset..offset + COMPARED_COUNT]).simd_lt(target_key).to_bitmask();
-    let next = first + (is_below >> (first - offset) & ((1 << count) - 1)).count_ones() as usize;
+fn compare_samples<S: Simd>(simd: S, seek: &mut Seek, TimeSamples { keys, shift, .. }: TimeSamples) {
+    let (target_key, first) = ((seek.target >> shift) as u32, seek.first_sample as usize);
+    let end = (seek.end as usize).div_ceil(ROWS_PER_TIME_SAMPLE);
+    let is_below = u32x16::from_slice(simd, &keys[first..first + COMPARED_COUNT]).simd_lt(target_key).to_bitmask();
+    let next = first + (is_below & ((1 << seek.sample_count) - 1)).count_ones() as usize;
     seek.start = seek.start.max(((next * ROWS_PER_TIME_SAMPLE) as u32 + 1).saturating_sub(ROWS_PER_TIME_SAMPLE as u32));
     // The sample of an equal key may still be before the target.
     if shift == 0 || next == end || keys[next] != target_key {
