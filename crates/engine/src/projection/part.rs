@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::atomic::AtomicI64;
 use std::sync::{Arc, Weak};
 
+use fearless_simd::{Level, dispatch};
 use parking_lot::Mutex;
 use userseq_model::query::Field;
 use userseq_model::{HashRange, Timestamp};
@@ -22,7 +23,7 @@ use super::time_scale::TimeScale;
 use super::visibility::Visibility;
 use crate::Reservation;
 use crate::control::get_heap_bytes;
-use crate::scan::simd::vectorize;
+use crate::scan::simd::{deposit_bits, vectorize};
 
 pub(super) const WORD_BITS: usize = u64::BITS as usize;
 /// The words of a bitmap between two stored ranks.
@@ -128,7 +129,7 @@ impl Part {
     }
 
     /// Returns the index of the segment of `row`. For the row count, that is the number of segments.
-    #[inline]
+    #[inline(always)]
     pub fn find_segment(&self, row: usize) -> usize {
         let (word_index, rank_index) = (row / WORD_BITS, row / WORD_BITS / RANK_WORD_COUNT);
         let words = self.segment_ends[rank_index * RANK_WORD_COUNT..word_index].iter();
@@ -141,7 +142,10 @@ impl Part {
     #[inline]
     pub fn find_group_segments(&self, index: usize) -> Range<usize> {
         let start = index.checked_sub(1).map_or(0, |previous| self.group_ends[previous]);
-        self.find_segment(start as usize)..self.find_segment(self.group_ends[index] as usize)
+        vectorize(
+            #[inline(always)]
+            || self.find_segment(start as usize)..self.find_segment(self.group_ends[index] as usize),
+        )
     }
 
     pub fn get_key(&self, row: usize) -> u32 {
@@ -177,11 +181,13 @@ impl Part {
         let (ranks, previous) = (&self.segment_ranks, segment.saturating_sub(1) as u32);
         let first_index = if ranks[*rank_hint] <= previous { *rank_hint } else { 0 };
         *rank_hint = gallop(first_index..ranks.len(), |index| ranks[index] <= previous) - 1;
-        let (mut word_index, mut skipped_count) = (*rank_hint * RANK_WORD_COUNT, previous - ranks[*rank_hint]);
-        while let Some(rest) = skipped_count.checked_sub(self.segment_ends[word_index].count_ones()) {
-            (word_index, skipped_count) = (word_index + 1, rest);
-        }
-        let mut word = (0..skipped_count).fold(self.segment_ends[word_index], |word, _| word & (word - 1));
+        let (mut word_index, mut word) = dispatch!(Level::new(), simd => {
+            let (mut word_index, mut skipped_count) = (*rank_hint * RANK_WORD_COUNT, previous - ranks[*rank_hint]);
+            while let Some(rest) = skipped_count.checked_sub(self.segment_ends[word_index].count_ones()) {
+                (word_index, skipped_count) = (word_index + 1, rest);
+            }
+            (word_index, deposit_bits(simd, u64::MAX << skipped_count, self.segment_ends[word_index]))
+        });
         let mut start = 0;
         if segment > 0 {
             (start, word) = (word_index * WORD_BITS + word.trailing_zeros() as usize + 1, word & (word - 1));

@@ -73,8 +73,7 @@ impl Bitmap {
     }
 
     pub fn is_empty(&self) -> bool {
-        let (blocks, other_words) = self.words.as_chunks();
-        blocks.iter().all(is_zero_block) && other_words.iter().all(|word| *word == 0)
+        has_only_zeros(&self.words)
     }
 
     pub fn intersect(&mut self, other: &Self) {
@@ -156,10 +155,15 @@ impl Bitmap {
 
     /// Like [`Self::deposit`], with ranks that start at `first_rank`.
     pub fn deposit_from(&self, first_rank: usize, positions: &[u64]) -> Self {
-        if self.is_empty() {
+        Self::deposit_words(&self.words, first_rank, positions)
+    }
+
+    /// Like [`Self::deposit_from`], for the set that has `ranks` as its words.
+    pub fn deposit_words(ranks: &[u64], first_rank: usize, positions: &[u64]) -> Self {
+        if has_only_zeros(ranks) {
             return Self::default();
         }
-        let get_word = |index: usize| u128::from(self.words.get(index).copied().unwrap_or(0));
+        let get_word = |index: usize| u128::from(ranks.get(index).copied().unwrap_or(0));
         let mut words = vec![0; positions.len()];
         dispatch!(Level::new(), simd => {
             let mut rank = first_rank;
@@ -192,6 +196,20 @@ impl Bitmap {
             (len > 0).then_some(Self { words })
         })
     }
+}
+
+fn has_only_zeros(words: &[u64]) -> bool {
+    let (blocks, other_words) = words.as_chunks();
+    blocks.iter().all(is_zero_block) && other_words.iter().all(|word| *word == 0)
+}
+
+/// Returns the number of the set bits of `words` before `end`.
+pub(crate) fn count_bits_before(words: &[u64], end: usize) -> usize {
+    let last_bits = words.get(end / WORD_BITS).map_or(0, |word| word & ((1 << (end % WORD_BITS)) - 1));
+    vectorize(
+        #[inline(always)]
+        || count_bits(&words[..words.len().min(end / WORD_BITS)]) + last_bits.count_ones() as usize,
+    )
 }
 
 #[inline(always)]

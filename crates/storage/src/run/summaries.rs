@@ -104,8 +104,6 @@ pub struct TimeSamples<'a> {
     pub keys: &'a [u32],
     /// The number of low bits that a key lacks.
     pub shift: u32,
-    /// That of the section.
-    pub entry_count: usize,
 }
 
 impl<'a> Section<'a> {
@@ -128,7 +126,7 @@ impl<'a> Section<'a> {
             let rows = (0..timestamps.len()).step_by(ROWS_PER_TIME_SAMPLE);
             Ok(rows.map(|row| (timestamps.get_raw(row) >> shift) as u32).chain([0; KEY_PADDING]).collect())
         })?;
-        Ok(Some(TimeSamples { keys, shift, entry_count: self.entry_count() }))
+        Ok(Some(TimeSamples { keys, shift }))
     }
 
     /// Returns the summary `key` if it is cached. Otherwise `compute` makes it at the request number `min_request_count`,

@@ -139,6 +139,10 @@ impl Scanner for AttributionScanner {
 
     const HAS_PARTS: bool = true;
 
+    fn has_large_units(&self) -> bool {
+        self.fused_decay.is_some()
+    }
+
     fn select_part(&mut self, part: UnitPart) {
         self.part = part;
     }

@@ -104,7 +104,9 @@ impl SingleTouchScanner {
 impl BatchScanner for SingleTouchScanner {
     type Output = GroupSums;
 
-    const HAS_LARGE_UNITS: bool = true;
+    fn has_large_units(&self) -> bool {
+        true
+    }
 
     fn scan_set(&mut self, mut users: UserSet, check_memory: MemoryCheck) -> Result<(), ScanError> {
         let large_users = users.split_off_large_users(CONVERSION, MAX_SEARCHED_CONVERSION_COUNT);

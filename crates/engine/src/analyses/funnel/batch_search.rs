@@ -186,7 +186,9 @@ impl<S> BatchFunnelScanner<S> {
 impl<S: BatchScanner<Output = GroupSums>> BatchScanner for BatchFunnelScanner<S> {
     type Output = GroupSums;
 
-    const HAS_LARGE_UNITS: bool = true;
+    fn has_large_units(&self) -> bool {
+        true
+    }
 
     fn scan_set(&mut self, users: UserSet, check_memory: MemoryCheck) -> Result<(), ScanError> {
         let finders = Vec::from_iter((0..self.steps.count).map(|step| users.create_finder(step)));

@@ -195,7 +195,9 @@ impl<S: BatchScanner> FirstStepScanner<S> {
 impl<S: BatchScanner<Output = GroupSums>> BatchScanner for FirstStepScanner<S> {
     type Output = GroupSums;
 
-    const HAS_LARGE_UNITS: bool = S::HAS_LARGE_UNITS;
+    fn has_large_units(&self) -> bool {
+        self.chains.has_large_units()
+    }
 
     fn scan_set(&mut self, mut users: UserSet, check_memory: MemoryCheck) -> Result<(), ScanError> {
         if self.start_counting == StartCounting::Projection {

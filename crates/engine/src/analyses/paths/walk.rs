@@ -315,7 +315,9 @@ impl<'a, const IS_FORWARD: bool> Walk<'a, IS_FORWARD> {
 impl BatchScanner for PathScanner {
     type Output = ScannedPaths;
 
-    const HAS_LARGE_UNITS: bool = true;
+    fn has_large_units(&self) -> bool {
+        true
+    }
 
     fn scan_set(&mut self, mut users: UserSet, check_memory: MemoryCheck) -> Result<(), ScanError> {
         if let Some(type_paths) = &mut self.type_paths {

@@ -227,7 +227,9 @@ fn search_returns(
 impl BatchScanner for RetentionScanner {
     type Output = GroupSums;
 
-    const HAS_LARGE_UNITS: bool = true;
+    fn has_large_units(&self) -> bool {
+        true
+    }
 
     fn scan_set(&mut self, users: UserSet, check_memory: MemoryCheck) -> Result<(), ScanError> {
         match self.grid.clone() {

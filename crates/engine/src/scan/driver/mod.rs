@@ -47,7 +47,7 @@ pub(crate) fn run_scanners<S: BatchScanner>(
 ) -> Result<Vec<S>, ScanError> {
     // One per thread, created by its first unit.
     let scanners: Arc<[Mutex<Option<S>>]> = (0..pool.worker_count()).map(|_| Mutex::new(None)).collect();
-    let shared_scanners = scanners.clone();
+    let (shared_scanners, is_large) = (scanners.clone(), empty_scanner.has_large_units());
     let scan_unit = move |unit: &OpenUnit| {
         let mut scanner = shared_scanners[unit.thread_index].lock();
         let scanner = scanner.get_or_insert_with(|| empty_scanner.clone());
@@ -56,14 +56,7 @@ pub(crate) fn run_scanners<S: BatchScanner>(
         Ok(scanner.memory_bytes())
     };
     let max_part_count = if S::HAS_PARTS && !control.is_sequential() { pool.worker_count() } else { 1 };
-    run_units(
-        pool,
-        plan,
-        control,
-        UnitDivision::Whole { max_part_count, is_large: S::HAS_LARGE_UNITS },
-        |_| true,
-        scan_unit,
-    )?;
+    run_units(pool, plan, control, UnitDivision::Whole { max_part_count, is_large }, |_| true, scan_unit)?;
     Ok(scanners.iter().filter_map(|scanner| scanner.lock().take()).collect())
 }
 

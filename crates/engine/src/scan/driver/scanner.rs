@@ -21,7 +21,9 @@ pub(crate) trait BatchScanner: Clone + Send + Sync + 'static {
     const HAS_PARTS: bool = false;
 
     /// Whether the scanner spends so little on a user that opening a unit's runs would be much of its cost.
-    const HAS_LARGE_UNITS: bool = false;
+    fn has_large_units(&self) -> bool {
+        false
+    }
 
     /// Makes the following calls do only the work of `part`.
     fn select_part(&mut self, _part: UnitPart) {}
@@ -55,6 +57,10 @@ pub(crate) trait Scanner: Clone + Send + Sync + 'static {
 
     const HAS_PARTS: bool = false;
 
+    fn has_large_units(&self) -> bool {
+        false
+    }
+
     fn select_part(&mut self, _part: UnitPart) {}
 
     /// Adds some users of `batch` to the state without their pieces, and removes them from it.
@@ -80,6 +86,10 @@ impl<S: Scanner> BatchScanner for S {
     type Output = S::Output;
 
     const HAS_PARTS: bool = <S as Scanner>::HAS_PARTS;
+
+    fn has_large_units(&self) -> bool {
+        Scanner::has_large_units(self)
+    }
 
     fn select_part(&mut self, part: UnitPart) {
         Scanner::select_part(self, part);

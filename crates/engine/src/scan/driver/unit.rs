@@ -40,6 +40,7 @@ pub(crate) struct Unit {
     pub numbered_range: HashRange,
     /// Those of the major runs come first, the earliest first. Minor runs follow, the largest first.
     pub blocks: Vec<BlockAddress>,
+    /// That of the largest ordinary unit that it joins.
     event_count: u64,
     /// Counts a user once per block.
     pub user_count: usize,
@@ -133,7 +134,7 @@ fn list_blocks(plan: &Plan, input_index: usize) -> Vec<ScannedBlock> {
 fn cut_units(hash_range: HashRange, blocks: &[ScannedBlock], max_joined_count: usize) -> Vec<Unit> {
     let mut blocks = Vec::from_iter(blocks.iter().filter(|block| block.is_major));
     blocks.sort_by_key(|block| block.hash_range.last);
-    // The last hash and the events of each unit.
+    // The last hash and the `event_count` of each unit.
     let mut ends: Vec<(u64, u64)> = Vec::new();
     // Of the last unit: the ordinary units that it joins, the events of the last of those, and its users.
     let (mut joined_count, mut part_event_count, mut user_count) = (0, 0, 0);
@@ -147,8 +148,8 @@ fn cut_units(hash_range: HashRange, blocks: &[ScannedBlock], max_joined_count: u
             (joined_count, part_event_count) = (joined_count + 1, 0);
         }
         let end = ends.last_mut().expect("the first block starts a unit");
-        *end = (last, end.1 + event_count);
         (part_event_count, user_count) = (part_event_count + event_count, user_count + block.info.user_count);
+        *end = (last, end.1.max(part_event_count));
     }
     // After a split, the major runs may have no valid block.
     let last_event_count = ends.pop().map_or(0, |end| end.1);

@@ -243,7 +243,7 @@ impl EntryChunk {
     #[inline]
     pub fn add_cursors<'a>(&mut self, bound: &'a BoundSource<'a>, cursors: &mut Cursors<'a>) {
         let mut indexes = std::mem::take(&mut self.indexes);
-        if let Some((hidden_rows, unmasked)) = &bound.unmasked {
+        if let Some((hidden_rows, unmasked)) = bound.unmasked.as_deref() {
             let unmasked_indexes = self.take_unmasked_entries(&mut indexes, hidden_rows, &unmasked.timestamps);
             self.add_pieces(unmasked, &unmasked_indexes, cursors);
         }

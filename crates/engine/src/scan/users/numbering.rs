@@ -24,8 +24,9 @@ impl BlockNumbers {
     }
 
     /// Returns the numbers of those users at `indexes` who have one.
-    pub fn find_numbers(&self, indexes: Bitmap) -> Bitmap {
-        self.numbers.as_ref().map(|all| indexes.deposit_from(self.first_index, all.words())).unwrap_or(indexes)
+    pub fn find_numbers(&self, indexes: &[u64]) -> Bitmap {
+        let deposit = |all: &Bitmap| Bitmap::deposit_words(indexes, self.first_index, all.words());
+        self.numbers.as_ref().map_or_else(|| indexes.to_vec().into(), deposit)
     }
 }
 
@@ -52,8 +53,8 @@ fn compose_merges(merges: &[(usize, &[u64], &[u64])]) -> Vec<(usize, Bitmap)> {
     let mut final_numbers: Option<Bitmap> = None;
     let mut blocks = Vec::from_iter(merges.iter().rev().map(|&(first_index, own_numbers, earlier_numbers)| {
         let [own_numbers, earlier_numbers] = [own_numbers, earlier_numbers].map(|words| {
-            let numbers = Bitmap::from(words.to_vec());
-            final_numbers.as_ref().map(|positions| numbers.deposit(positions.words())).unwrap_or(numbers)
+            let deposit = |positions: &Bitmap| Bitmap::deposit_words(words, 0, positions.words());
+            final_numbers.as_ref().map_or_else(|| words.to_vec().into(), deposit)
         });
         final_numbers = Some(earlier_numbers);
         (first_index, own_numbers)

@@ -9,7 +9,7 @@ use userseq_storage::{Block, PackedColumn, RunReader, StorageError};
 use super::numbering::{BlockNumbers, number_users};
 use super::user_set::BATCH_USER_COUNT;
 use crate::scan::Plan;
-use crate::scan::bitmap::Bitmap;
+use crate::scan::bitmap::{Bitmap, count_bits_before};
 use crate::scan::conditions::matcher::SectionInput;
 use crate::scan::driver::unit::Unit;
 use crate::scan::events::source::{SectionContext, Source};
@@ -45,7 +45,7 @@ pub(super) struct BoundSource<'a> {
     /// Whether each of them has a visible row that passes the test.
     pub has_match_in_each_entry: bool,
     /// If the section has hidden rows: their mask, and the faster source for the users who have none.
-    pub unmasked: Option<(PackedColumn<'a>, Source<'a>)>,
+    pub unmasked: Option<Box<(PackedColumn<'a>, Source<'a>)>>,
     /// An index into [`UnitSources::blocks`].
     pub block_index: usize,
     /// The first row of each entry, followed by the row count.
@@ -57,13 +57,13 @@ pub(super) struct BoundSource<'a> {
 impl BoundSource<'_> {
     /// Returns whether a visible row may fail the source's test.
     pub fn has_conditions(&self) -> bool {
-        !self.unmasked.as_ref().map_or(&self.source, |(_, source)| source).test.accepts_all()
+        !self.unmasked.as_deref().map_or(&self.source, |(_, source)| source).test.accepts_all()
     }
 
     /// Replaces the indexes in the block by the numbers in the unit.
     fn renumber_users(&mut self, numbers: &BlockNumbers) {
-        self.first_entry = Bitmap::from_range(0..numbers.first_index).select(&self.entry_users).count_indexes();
-        let renumber = |users: &[u64]| Cow::Owned(numbers.find_numbers(users.to_vec().into()).into_words());
+        self.first_entry = count_bits_before(&self.entry_users, numbers.first_index);
+        let renumber = |users: &[u64]| Cow::Owned(numbers.find_numbers(users).into_words());
         self.entry_users = renumber(&self.entry_users);
         let has_all_entries = self.entry_count == self.source.section.entry_count();
         self.users = if has_all_entries { self.entry_users.clone() } else { renumber(&self.users) };
@@ -81,7 +81,8 @@ impl<'a> UnitSources<'a> {
     ) -> Result<Self, ScanError> {
         let mut sources =
             Self { plan, blocks: Vec::new(), numbered_range: unit.numbered_range, selections: Vec::new() };
-        sources.selections.resize_with(plan.selections.len(), Vec::new);
+        sources.blocks.reserve(unit.blocks.len());
+        sources.selections.resize_with(plan.selections.len(), || Vec::with_capacity(unit.blocks.len()));
         let mut section_id = 0;
         for (&address, reader) in unit.blocks.iter().zip(readers) {
             let (run_index, run) = (address.run_index, &plan.runs[address.run_index]);
@@ -104,7 +105,7 @@ impl<'a> UnitSources<'a> {
                     let hidden_rows =
                         run.view.find_hidden_rows_from(address.block_index, section, selection.times.start)?;
                     let (source, unmasked) = match hidden_rows {
-                        Some(hidden_rows) => (source.without_rows(hidden_rows), Some((hidden_rows, source))),
+                        Some(hidden_rows) => (source.without_rows(hidden_rows), Some(Box::new((hidden_rows, source)))),
                         None => (source, None),
                     };
                     let entry_count = entries.as_ref().map_or(section.entry_count(), Bitmap::count_indexes);
@@ -153,7 +154,7 @@ impl<'a> UnitSources<'a> {
                 return Ok(users);
             }
             let indexes = block_range.intersect(hash_range).map_or(Ok(0..0), |range| block.find_users(range))?;
-            range_users.unite(numbers.find_numbers(Bitmap::from_range(indexes)));
+            range_users.unite(numbers.find_numbers(Bitmap::from_range(indexes).words()));
         }
         users.intersect(&range_users);
         Ok(users)

@@ -135,7 +135,7 @@ impl<'a> UserSet<'a> {
         let mut users = vec![None; self.len()];
         for UnitBlock { block, numbers, .. } in self.sources.iter_read_blocks() {
             let (hashes, ids, indexes) = (block.user_hashes()?, block.user_ids()?, numbers.find_indexes(&self.members));
-            let ranks = numbers.find_numbers(indexes.clone()).extract(self.members.words());
+            let ranks = numbers.find_numbers(indexes.words()).extract(self.members.words());
             for (index, rank) in indexes.iter().zip(ranks.iter()) {
                 users[rank] = Some((hashes.get(index) as u64, ids.get(index)));
             }

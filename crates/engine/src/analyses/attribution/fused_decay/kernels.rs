@@ -267,10 +267,11 @@ fn read_indexes<S: Simd>(simd: S, codes: &CodeColumns, first_row: usize, output:
 #[inline(always)]
 unsafe fn credit_touches<S: Simd>(weights: f64x4<S>, rate: f64x4<S>, indexes: [u32; CREDITED_LEN], table: &mut [i64]) {
     let (simd, offset) = (rate.simd, ROUNDING_OFFSET.to_bits() as i64);
-    for first_lane in 0..2 {
-        let weights = f64x4::from_fn(simd, |lane| weights[first_lane + lane / 2 * 2]);
+    for (weights, indexes) in
+        [weights.zip_low(weights), weights.zip_high(weights)].into_iter().zip(indexes.as_chunks::<2>().0)
+    {
         let (low, high) = (weights.mul_add_precise(rate, ROUNDING_OFFSET).bitcast::<i64x4<S>>() - offset).split();
-        for (credit, index) in [(low, indexes[first_lane] as usize), (high, indexes[first_lane + 2] as usize)] {
+        for (credit, index) in [(low, indexes[0] as usize), (high, indexes[1] as usize)] {
             // SAFETY: the caller guarantees it.
             let sums = unsafe { table.get_unchecked_mut(index..index + 2) };
             (i64x2::from_slice(simd, sums) + credit).store_slice(sums);

@@ -4,7 +4,7 @@ use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use fearless_simd::prelude::*;
-use fearless_simd::{Level, dispatch, i64x8, u32x16};
+use fearless_simd::{Level, dispatch, i64x8, u8x64, u32x16};
 use userseq_model::Timestamp;
 use userseq_storage::{PackedColumn, ROWS_PER_TIME_SAMPLE, TimeSamples};
 
@@ -18,8 +18,6 @@ pub(super) const CAPACITY: usize = 512;
 const PREFETCH_DISTANCE: usize = 32;
 /// The samples, and then the rows, that the last step of a search compares at once.
 const COMPARED_COUNT: usize = 16;
-/// The loads for that many rows reach into the following ones.
-const READ_ROWS: u32 = COMPARED_COUNT as u32 + 2;
 
 /// Some rows of the entry of one probe.
 #[derive(Clone, Copy, Default)]
@@ -87,6 +85,8 @@ impl SpanList {
         if let Some(samples) = samples {
             bisect_samples(seeks, samples);
         }
+        // The loads that unpack rows reach into the following ones.
+        let last_read_offset = COMPARED_COUNT as u32 - 1 + if timestamps.width() == u32::BITS { 0 } else { 3 };
         // The loop has two stages, the first of which loads what the second reads.
         for index in 0..if seeks.is_empty() { 0 } else { seeks.len() + PREFETCH_DISTANCE } {
             if let Some(seek) = seeks.get_mut(index) {
@@ -94,11 +94,16 @@ impl SpanList {
                     compare_samples(simd, seek, samples);
                 }
                 prefetch_row(&timestamps, seek.start as usize / 8 * 8);
-                prefetch_row(&timestamps, seek.end.max(seek.start / 8 * 8 + READ_ROWS) as usize);
+                prefetch_row(
+                    &timestamps,
+                    seek.end.saturating_sub(1).max(seek.start / 8 * 8 + last_read_offset) as usize,
+                );
             }
             if let Some(seek) = seeks.get(index.wrapping_sub(PREFETCH_DISTANCE)) {
-                let (row, span) =
-                    (search_rows(*seek, &timestamps, &mut unpacker), &mut spans[seek.span_index as usize % CAPACITY]);
+                let (row, span) = (
+                    search_rows(simd, *seek, &timestamps, &mut unpacker),
+                    &mut spans[seek.span_index as usize % CAPACITY],
+                );
                 *(if IS_START { &mut span.start } else { &mut span.end }) = row as u32;
                 span.time = timestamps.get(row.wrapping_sub(usize::from(!IS_START)));
             }
@@ -188,7 +193,7 @@ impl RawConverter {
 /// Leaves each of `seeks` at most [`COMPARED_COUNT`] samples, and starts loading those. All seeks take one step before any
 /// takes the next, so their cache misses overlap, and no branch depends on the size of an entry.
 #[inline(always)]
-fn bisect_samples(seeks: &mut [Seek], TimeSamples { keys, shift, .. }: TimeSamples) {
+fn bisect_samples(seeks: &mut [Seek], TimeSamples { keys, shift }: TimeSamples) {
     let prefetch_step = |seek: &Seek| {
         let (is_open, first_key) =
             (seek.sample_count as usize > COMPARED_COUNT, keys.as_ptr().wrapping_add(seek.first_sample as usize));
@@ -219,7 +224,7 @@ fn bisect_samples(seeks: &mut [Seek], TimeSamples { keys, shift, .. }: TimeSampl
 
 /// Moves the bounds of `seek`, whose samples are [bisected](bisect_samples), to the samples around its target.
 #[inline(always)]
-fn compare_samples<S: Simd>(simd: S, seek: &mut Seek, TimeSamples { keys, shift, .. }: TimeSamples) {
+fn compare_samples<S: Simd>(simd: S, seek: &mut Seek, TimeSamples { keys, shift }: TimeSamples) {
     let (target_key, first) = ((seek.target >> shift) as u32, seek.first_sample as usize);
     let end = (seek.end as usize).div_ceil(ROWS_PER_TIME_SAMPLE);
     let is_below = u32x16::from_slice(simd, &keys[first..first + COMPARED_COUNT]).simd_lt(target_key).to_bitmask();
@@ -233,7 +238,7 @@ fn compare_samples<S: Simd>(simd: S, seek: &mut Seek, TimeSamples { keys, shift,
 
 /// Returns the result of `seek`, whose target is a raw value.
 #[inline(always)]
-fn search_rows<S: Simd>(seek: Seek, timestamps: &PackedColumn, unpacker: &mut WideUnpacker<S>) -> usize {
+fn search_rows<S: Simd>(simd: S, seek: Seek, timestamps: &PackedColumn, unpacker: &mut WideUnpacker<S>) -> usize {
     let (mut start, mut end) = (seek.start as usize, seek.end as usize);
     // Every eighth row starts a byte.
     while end > start / 8 * 8 + COMPARED_COUNT {
@@ -241,8 +246,15 @@ fn search_rows<S: Simd>(seek: Seek, timestamps: &PackedColumn, unpacker: &mut Wi
         let is_below = (timestamps.get_raw(middle) as i64) < seek.target;
         (start, end) = (select_unpredictable(is_below, middle + 1, start), select_unpredictable(is_below, end, middle));
     }
+    let count_rows =
+        |is_below: u64| start + (is_below >> (start % 8) & ((1 << (end - start)) - 1)).count_ones() as usize;
+    // A month of milliseconds has this width. It needs no unpacking, and the rows after a sample are one cache line.
+    if timestamps.width() == u32::BITS && cfg!(target_endian = "little") {
+        let raw_values = u8x64::from_slice(simd, &timestamps.bytes()[start / 8 * 32..][..64]).bitcast::<u32x16<S>>();
+        return count_rows(raw_values.simd_lt(seek.target as u32).to_bitmask());
+    }
     unpacker.move_to(start / 8 * 8);
     let low_bits = unpacker.read_next_raw().bitcast::<i64x8<S>>().simd_lt(seek.target).to_bitmask();
     let high_bits = unpacker.read_next_raw().bitcast::<i64x8<S>>().simd_lt(seek.target).to_bitmask();
-    start + ((high_bits << 8 | low_bits) >> (start % 8) & ((1 << (end - start)) - 1)).count_ones() as usize
+    count_rows(high_bits << 8 | low_bits)
 }
