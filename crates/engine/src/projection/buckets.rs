@@ -11,7 +11,7 @@ use fearless_simd::{Level, dispatch, u8x32, u8x64, u16x32, u64x8};
 
 use super::part::WORD_BITS;
 use crate::control::get_heap_bytes;
-use crate::scan::simd::{deposit_bits, is_zero_block, prefetch_address};
+use crate::scan::simd::{deposit_bits, is_zero_block, prefetch_address, prefetch_bytes};
 use crate::scan::{iter_bits, iter_word_bits};
 
 const PREFIX_BITS: usize = 4;
@@ -24,7 +24,6 @@ const PAGE_BLOCK_COUNT: usize = (1 << u16::BITS) / BLOCK_ROWS;
 /// The blocks whose suffixes are compared together.
 const COMPARED_BLOCK_COUNT: usize = 16;
 const PREFETCH_BYTES: usize = 2048;
-const CACHE_LINE_BYTES: usize = 64;
 
 /// One bit of the prefixes of a block in each plane, the lowest first.
 #[derive(Clone, Copy, Default)]
@@ -285,14 +284,6 @@ impl SuffixMatches {
                 }
             }
         });
-    }
-}
-
-/// Starts loading as many bytes as `value` has, from `distance` bytes after its start.
-#[inline(always)]
-fn prefetch_bytes<T>(value: *const T, distance: usize) {
-    for offset in (0..size_of::<T>()).step_by(CACHE_LINE_BYTES) {
-        prefetch_address(value.cast::<u8>().wrapping_add(distance + offset));
     }
 }
 

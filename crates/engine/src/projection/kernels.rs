@@ -6,7 +6,7 @@ use fearless_simd::{Level, dispatch};
 use userseq_model::query::Field;
 
 use super::part::{Part, WORD_BITS};
-use crate::scan::simd::{deposit_bits, vectorize};
+use crate::scan::simd::{deposit_bits, prefetch_bytes, vectorize};
 
 /// The words that a filter processes together, which fit the first-level cache.
 const BLOCK_WORD_COUNT: usize = 128;
@@ -28,6 +28,10 @@ impl IdPrefix {
         }
         for (plane, bit) in planes.iter().zip(0..) {
             let inversion = ((self.value >> bit & 1) as u64).wrapping_sub(1);
+            prefetch_bytes(
+                plane[start..].as_ptr().cast::<[u64; BLOCK_WORD_COUNT]>(),
+                2 * size_of::<[u64; BLOCK_WORD_COUNT]>(),
+            );
             words.iter_mut().zip(&plane[start..]).for_each(|(word, bits)| *word &= bits ^ inversion);
         }
     }

@@ -32,6 +32,14 @@ pub(crate) fn prefetch_elements<T>(elements: &[T], indexes: impl Iterator<Item =
     }
 }
 
+/// Starts loading as many bytes as `value` has, from `distance` bytes after its start.
+#[inline(always)]
+pub(crate) fn prefetch_bytes<T>(value: *const T, distance: usize) {
+    for offset in (0..size_of::<T>()).step_by(CACHE_LINE_BYTES) {
+        prefetch_address(value.cast::<u8>().wrapping_add(distance + offset));
+    }
+}
+
 /// It has no effect on other architectures than x86-64.
 #[inline(always)]
 pub(crate) fn prefetch_address(_address: *const u8) {

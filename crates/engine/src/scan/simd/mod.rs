@@ -11,7 +11,7 @@ use fearless_simd::{Level, dispatch};
 
 pub(crate) use self::bits::{BLOCK_WORD_COUNT, deposit_bits, extract_bits, is_zero_block};
 pub(crate) use self::cache::{
-    MAX_CACHED_TABLE_BYTES, prefetch_address, prefetch_elements, prefetch_row, prefetch_rows,
+    MAX_CACHED_TABLE_BYTES, prefetch_address, prefetch_bytes, prefetch_elements, prefetch_row, prefetch_rows,
 };
 pub(crate) use self::compare::{add_range_matches, interpolate_row, search_rows};
 pub(crate) use self::periods::{MAX_EQUAL_PERIODS, build_period_finder, find_occupied_periods, find_packed_periods};
