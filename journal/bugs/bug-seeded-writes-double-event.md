@@ -1,10 +1,13 @@
-# One seeded mix of writes stores an event twice
+# A row that repeated an `event_id` doubled a loaded event
 
-**Found by** the test of true events, in one of the seeds 0 to 99. It repeated in four of four runs.
+**Found by** the test of true events, in seed 94 of 100.
 
-**How it shows.** The dataset has a key and `append`. After a replacement, a second read of a topic and a reloaded export, a refused load runs beside a batch whose rows have ids, some without the key.
-One user, time and type then has five events instead of four.
+**How it showed.** A dataset had a key, a running feed, a loaded view without ids and a live tie with both ids. A batch repeated that tie with only its `event_id`, and had the loaded view with both ids.
+The loaded view then counted twice.
 
-**Open.** The cause is unknown, and the expected count has not been checked against `docs/identity.md`. It was not run on 0.5.0.
+**Cause.** A stored event stands for one row of a batch. The rows were matched by value before their `event_id`s were compared, so the repeated tie took the loaded view, and the other row was added.
+One batch with an `event_id` both with and without the key doubled a loaded event in the same way.
 
-**Test.** Seed 94 of `test_true_events.py`, an expected failure.
+**Fix.** The rows that repeat an `event_id` are removed before any is matched by value, as exact copies are. Commits of 0.5.0 replay under the old order.
+
+**Test.** `identity/test_repeated_id_beside_file.py`, and seed 94 of `test_true_events.py`.

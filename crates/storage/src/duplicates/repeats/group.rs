@@ -156,7 +156,13 @@ impl<'a> Group<'a> {
         let compares_new_rows = rules.is_none_or(|rules| rules.compares_new_rows);
         let shares_claims = rules.is_some_and(|rules| rules.compares_new_rows && !rules.is_format_5);
         let mut repeats = Vec::new();
-        for origin_rows in new_rows.chunk_by(|left, right| left.origin == right.origin) {
+        for origin_rows in new_rows.chunk_by_mut(|left, right| left.origin == right.origin) {
+            // A row that repeats an `event_id` must not take the earlier row that another one repeats by its values.
+            let (origin_rows, id_repeats) = match rules {
+                Some(RepeatRules { is_format_5: false, .. }) => split_id_repeats(origin_rows, &earlier_rows),
+                _ => (&*origin_rows, &[][..]),
+            };
+            repeats.extend(id_repeats.iter().map(|row| (row.span_index as usize, row.row as usize)));
             let iter_sources = || origin_rows.chunk_by(|left, right| left.tie.get_source() == right.tie.get_source());
             let (mut claims, mut identified_rows) = (Claims::default(), Vec::new());
             if shares_claims && earlier_rows.has_candidates() && iter_sources().nth(1).is_some() {
@@ -194,6 +200,27 @@ impl<'a> Group<'a> {
         }
         Ok(repeats)
     }
+}
+
+/// Divides the `rows` of one origin. The second slice has those that repeat the `event_id` of one of `earlier_rows`, or lack
+/// the key that another of `rows` has with their `event_id`. The first has the others, in their order.
+fn split_id_repeats<'a>(rows: &'a mut [NewRow], earlier_rows: &EarlierRows) -> (&'a [NewRow], &'a [NewRow]) {
+    let iter_ids = |kind| rows.iter().filter(move |row| row.tie.kind == kind).filter_map(|row| row.tie.get_event_id());
+    let mut keyed_ids = Vec::new();
+    if iter_ids(Kind::EventId).next().is_some() {
+        keyed_ids.extend(iter_ids(Kind::KeyAndEventId));
+        keyed_ids.sort_unstable();
+    }
+    let mut other_count = 0;
+    for index in 0..rows.len() {
+        let tie = &rows[index].tie;
+        let keyless_id = tie.get_event_id().filter(|_| tie.kind == Kind::EventId);
+        if !earlier_rows.has_event_id(tie) && keyless_id.is_none_or(|id| keyed_ids.binary_search(&id).is_err()) {
+            rows.swap(other_count, index);
+            other_count += 1;
+        }
+    }
+    rows.split_at(other_count)
 }
 
 /// Returns the hash of a row in an index of values, which is ordered by `kind` and then by `rounded_hash`.
