@@ -262,3 +262,6 @@ Independent models that had not written a change compared its tests with the ori
 | The keyed scenarios of `testkit` give rows without the key their own generated ids. | No; narrower. | |
 | `test_precise_bounds.py` expects the refusal of a deletion that it expected to be exact. | Yes. | |
 | The tests of an outer join's filter and of a domain of floats are `slow`, beside quick forms. | Yes. | |
+
+Since `ingest FILE` is [one load](ingested-files.md), `test_ingested_file_ranks.py` and `test_files_of_other_users_keep_all_rows` accept no refusal, and `test_ingest_doubles_without_warning.py` requires one.
+Not reviewed: the model of `test_random_writes.py` expects the refusals of `load` from that command; three tests interrupt it in its upload instead of its second pass; command tests that need live batches use standard input.

@@ -27,7 +27,7 @@ a directory of Spark parts with whole seconds, a frame that Python cuts into sli
 now, and not those that the load replaces.
 
 **`ingest FILE` as live batches.** The live path has no lookup, so the same rows in another format would have doubled silently. Its
-rows without ids are now one load. Loading the whole file was simpler, but would let `ingest` overwrite events that have ids.
+rows without ids are now one load. Loading the whole file was simpler, but would let `ingest` overwrite events that have ids. [That split failed](ingested-files.md).
 
 **Standard input** has no content to hash before its first row is sent, and timing decides its batches.
 

@@ -8,6 +8,8 @@
 
 **Fix.** A load never adds a row beside a remaining tie of its own file or generated id, even with `append`. A first version did so for every source, and refused the partial exports of a feed that the simulation loads. Both ranks are stored, so neither can change.
 
-**Cost.** The second command is refused for such a file. The replicas read the sources of the ties that a load does not replace.
+A file is now [one load](../ingested-files.md) under both commands, so the ranks agree.
+
+**Cost.** Such a file is refused if 0.5.0 has ingested it. The replicas read the sources of the ties that a load does not replace.
 
 **Test.** `test_ingested_file_ranks.py`.

@@ -6,10 +6,7 @@
 
 **Cause.** Those cases had a running feed's exemption from the refusal, but the warning covers only rows that are recorded as a feed's.
 
-**Fix.** A new file whose batches share an hour and type with loaded rows that have no id or key is always refused.
-
-**Cost.** Such a file needs `load`, even if its users are others.
-
-**Open.** Loaded rows with only the key, beside batches with only an `event_id`, keep the exemption: a series with a sometimes-null key needs it.
+**Fix.** A file is [one load](../ingested-files.md), so the replicas compare each of its rows with the stored ties before the commit. A first fix refused by the hour, also for other users, and
+missed loaded rows with only the key beside batches with only an `event_id`.
 
 **Test.** `identity/test_ingest_doubles_without_warning.py`.

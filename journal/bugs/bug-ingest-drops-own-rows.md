@@ -6,10 +6,9 @@
 
 **Cause.** The first pass raised `loaded_until`, so the batches of the second were matched with the rows that the first had loaded.
 
-**Fix.** A new file that has both kinds of rows in one hour and type before that bound is refused, and the message advises `load`. A resent file does not raise the bound.
+**What the first fix got wrong.** It refused a file that had both kinds of rows in one hour before that bound, and so refused files of other users. It read the bound before
+the same commit raised it: after one ingested click with an id, a file of 200 clicks added 100. It also missed ties of a key-only and an id-only row in two batches (300 events for 400), and a load between the passes.
 
-**Cost.** The check is by the hour, so it also refuses files without ties.
+**Fix.** A file is [one load](../ingested-files.md), whose rows are never compared with each other by value.
 
-**Open.** A load that raises the bound after the first pass, and before the last batch, still causes the loss. A batch would have to carry its file's source.
-
-**Test.** `identity/test_ingest_drops_own_rows.py`.
+**Test.** `identity/test_ingest_drops_own_rows.py`, and `ingest_mixed_file` in `test_true_events.py`.

@@ -6,7 +6,7 @@
 
 **Cause.** The load of its first pass installed signal handlers, on which the second pass did not wait.
 
-**Fix.** The second pass waits on them too.
+**Fix.** A file is [one load](../ingested-files.md), and has no second pass.
 
 **Cost.** None.
 

@@ -6,9 +6,9 @@
 
 **Cause.** If no row lacked an id, `ingest` made no load, so its rows counted as more of the feed.
 
-**Fix.** `ingest FILE` always commits its load, which records the file's hours and is refused for them. No probe sees the rows that follow as batches, so the commit of that load, and of any other load of their hours within a day, makes the replicas compare their values. If the load is empty and the first of a week, it is also checked against earlier files like the first batch of a feed.
+**Fix.** A file is [one load](../ingested-files.md), which records its hours and is refused for them.
 
-**What the first fix got wrong.** A second model test found that it compared the batches only if the load was empty, missed a load during the second pass, and refused the next day's file if a key was sometimes null.
+**What the first fix got wrong.** It committed an empty load before the batches. A second model test found that it compared the batches only if the load was empty, missed a load during the second pass, and refused the next day's file if a key was sometimes null.
 
 **Cost.** One load commit for each such command. A file with ids no longer makes a feed count as running.
 

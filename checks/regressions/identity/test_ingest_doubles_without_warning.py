@@ -1,11 +1,10 @@
-"""`ingest FILE` with ids, of events that are stored without ids and with another value, is refused or warns."""
+"""`ingest FILE` with ids, of events that are stored without ids and with another value, is refused."""
 
 import pytest
 
 from support.kafka_broker import count_events
 
 CLICK_COUNT = 100
-OPEN_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="a series of files is not refused for a missing key")
 HEADER = "user_id,timestamp,event_type,cost,event_id\n"
 
 
@@ -17,7 +16,7 @@ def format_clicks(cost, has_ids):
 
 @pytest.mark.parametrize("has_trigger", [True, False])
 @pytest.mark.parametrize("trigger", ["earlier_ingest", "running_feed", "row_without_id"])
-def test_contradicting_file_is_refused_or_warns(cluster, trigger, has_trigger):
+def test_contradicting_file_is_refused(cluster, trigger, has_trigger):
     """Steps: load clicks without ids, and ingest them with ids and a corrected cost.
 
     The trigger is one unrelated view of a month before: in an earlier file, in a batch, or without an id in that file.
@@ -34,15 +33,12 @@ def test_contradicting_file_is_refused_or_warns(cluster, trigger, has_trigger):
     elif has_trigger:
         corrected_file += f"{view}\n"
     result = cluster.run_command("ingest", "ads", cluster.write_file("corrected.csv", corrected_file))
-    assert result.returncode == 0 or "without an event_id" in result.stderr, result.stderr
-    click_count = count_events(cluster) - has_trigger
-    warning = cluster.request("GET", "/v1/datasets/ads")[1].get("identity_warning")
-    if click_count > CLICK_COUNT and not warning:
-        pytest.fail(f"expected {CLICK_COUNT} clicks or a warning; actual {click_count}, {result.stderr=}, {warning=}")
+    assert "may duplicate stored events" in result.stderr, result.stderr
+    assert count_events(cluster) == CLICK_COUNT + (has_trigger and trigger != "row_without_id")
 
 
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=OPEN_BUG), False])
-def test_contradicting_file_without_key_is_refused_or_warns(cluster, has_trigger):
+@pytest.mark.parametrize("has_trigger", [True, False])
+def test_contradicting_file_without_key_is_refused(cluster, has_trigger):
     """Steps: load clicks with only the key, and ingest them with only an `event_id` and a corrected cost.
 
     The trigger is an earlier `ingest` of one unrelated view.
@@ -54,7 +50,5 @@ def test_contradicting_file_without_key_is_refused_or_warns(cluster, has_trigger
         view_path = cluster.write_file("view.csv", f"{HEADER}ana,2026-10-01T10:00:00Z,view,0,view1\n")
         cluster.run_checked_command("ingest", "ads", view_path)
     result = cluster.run_command("ingest", "ads", cluster.write_file("corrected.csv", format_clicks(2, has_ids=True)))
-    assert result.returncode == 0 or "without an event_id" in result.stderr, result.stderr
-    click_count = count_events(cluster) - has_trigger
-    if click_count > CLICK_COUNT and not cluster.request("GET", "/v1/datasets/ads")[1].get("identity_warning"):
-        pytest.fail(f"expected {CLICK_COUNT} clicks or a warning, actual {click_count}")
+    assert "may duplicate stored events" in result.stderr, result.stderr
+    assert count_events(cluster) == CLICK_COUNT + has_trigger

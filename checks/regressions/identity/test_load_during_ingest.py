@@ -4,7 +4,8 @@ import signal
 
 import pytest
 
-from support.harness import Cluster, wait_until
+from support.harness import Cluster
+from support.open_loads import start_ingest
 
 CLICK_COUNT = 100
 VIEW_COUNT = 2_500_000
@@ -33,18 +34,17 @@ def check_click_count(cluster, exit_codes):
 @pytest.mark.extended
 @pytest.mark.parametrize("has_trigger", [True, False])
 @pytest.mark.parametrize("is_replacement", [False, True])
-def test_load_during_second_pass_of_ingest_counts_once(is_replacement, has_trigger):
+def test_load_during_ingest_counts_once(is_replacement, has_trigger):
     """Steps: ingest a file with ids whose last rows are clicks. Load the same clicks without ids: with the trigger
-    while `ingest` is paused after its first batches, and otherwise after it has ended.
+    while `ingest` is paused in its upload, and otherwise after it has ended.
     """
     views = "".join(f"{index},1793440800,view,0,{index}\n" for index in range(VIEW_COUNT))
     options = ["--replace-from", "2026-11-01", "--replace-to", "2026-11-02", "--yes"] if is_replacement else []
     with Cluster(1) as cluster:
         cluster.run_checked_command("dataset", "put", "ads", "cost=integer")
         path = cluster.write_file("with_ids.csv", HEADER_WITH_IDS + views + CLICKS_WITH_IDS)
-        ingest = cluster.spawn_process([cluster.binary_path, "ingest", "ads", path, "--url", cluster.urls[0]])
+        ingest = start_ingest(cluster, path)
         if has_trigger:
-            wait_until(lambda: count_events(cluster, "view") > 0, 120, "the first batch of ingest")
             ingest.send_signal(signal.SIGSTOP)
         else:
             ingest.wait(120)

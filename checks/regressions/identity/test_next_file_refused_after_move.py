@@ -4,8 +4,6 @@ import pytest
 
 from support.harness import Cluster, get_binary_path, wait_until
 
-OPEN_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="0.5.0 recorded the earlier files as a feed")
-
 
 def ingest_day(cluster, dataset_name, day):
     content = "user_id,timestamp,event_type,event_id,order_id\n" + "".join(
@@ -35,7 +33,7 @@ def test_next_day_is_accepted_after_restore(cluster, has_trigger):
 
 
 @pytest.mark.releases
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=OPEN_BUG), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_next_day_is_accepted_after_upgrade(has_trigger):
     """Steps: 0.5.0 ingests two days whose key is sometimes null. A third follows, after an upgrade as the trigger."""
     with Cluster(1, binary_path=get_binary_path("0.5.0")) as cluster:

@@ -43,7 +43,6 @@ OPERATION_WEIGHTS = {
     "delete_day": 1,
     "restore_backup": 1,
 }
-OPEN_BUG = pytest.mark.xfail(raises=AssertionError, reason="one event counts twice, for an unknown cause")
 OPERATION_COUNT = 40
 
 
@@ -86,9 +85,11 @@ class Oracle:
             if self.may_add_copy(event, source, id_names):
                 self.copies[event][source] = id_names
             self.required_events.add(event)
-        # Of identical rows, only those of one batch and one kind of id are known to be distinct events.
+        # Of identical rows, only those of one file, or of one batch and one kind of id, are known to be distinct events.
         for (position, _), count in Counter((event.position, id_names) for event, id_names in rows).items():
             self.min_tie_counts[position] = max(self.min_tie_counts[position], 1 if source.client == "kafka" else count)
+        if source.client in FILE_CLIENTS:
+            self.min_tie_counts |= Counter(event.position for event, _ in rows)
 
     def delete_day(self, day):
         self.required_events = {event for event in self.required_events if not event.position[1].startswith(day)}
@@ -295,6 +296,24 @@ class Run:
         )
         assert self.list_stored_rows() == previous_rows, "a restored copy has other events"
 
+    def ingest_mixed_file(self):
+        """Give a file with every kind of id to `load` and to `ingest`, each in a restored copy. Both must have one outcome."""
+        day, name = self.generator.choice(DAYS), f"mixed-{next(self.counter)}"
+        if self.generator.random() < 0.5:
+            events = self.generator.sample(self.events[day], 12)
+        else:
+            events = [Event(next(self.counter), (name, *it.position[1:]), it.page) for it in self.events[day]]
+        source = Input(name, "ingest_file", day, tuple(zip(events, itertools.cycle(ID_COLUMNS))))
+        self.cluster.run_checked_command("backup", self.dataset, self.cluster.directory / name)
+        outcomes = []
+        for client in FILE_CLIENTS[:2]:
+            self.dataset = f"{name}-{client}"
+            self.cluster.run_checked_command("restore", self.dataset, self.cluster.directory / name)
+            outcomes.append((self.send_input(source, client), self.list_stored_rows()))
+        assert outcomes[0] == outcomes[1], "load and ingest differ"
+        if outcomes[0][0]:
+            self.oracle.add_rows(source, source.rows)
+
     def list_sources(self):
         return [source for copies in self.oracle.copies.values() for source in copies]
 
@@ -325,8 +344,7 @@ def format_r_value(item):
     ("seed", "release"),
     [
         *(pytest.param(seed, None, marks=pytest.mark.extended) for seed in range(4)),
-        *(pytest.param(seed, None, marks=pytest.mark.slow) for seed in range(4, 100) if seed != 94),
-        pytest.param(94, None, marks=[pytest.mark.slow, OPEN_BUG]),
+        *(pytest.param(seed, None, marks=pytest.mark.slow) for seed in range(4, 100)),
         *(pytest.param(seed, "0.5.0", marks=pytest.mark.releases) for seed in range(100, 110)),
     ],
 )
@@ -344,3 +362,4 @@ def test_each_true_event_is_stored_once(seed, release):
             cluster.binary_path = get_binary_path()
             cluster.start()
         run.run_operations(run.generator.choices(*zip(*OPERATION_WEIGHTS.items(), strict=True), k=OPERATION_COUNT))
+        run.run_operations(["ingest_mixed_file"] * 3)

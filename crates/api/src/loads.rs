@@ -35,6 +35,9 @@ pub struct LoadRequest {
     /// when that load began.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub base_load_id: Option<u64>,
+    /// Drops a row whose event is stored, as a live batch does, and counts it in `replaced_count`. It excludes `replace`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub keep_stored_events: bool,
     /// Makes the rows those of this table of the dataset, which the commit creates or replaces. It excludes the other fields
     /// but `fingerprint`.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -74,7 +74,7 @@ impl FileArguments {
 
 impl Part {
     /// Reads `batches` until they fill a slice or end.
-    pub async fn start(
+    async fn start(
         batches: impl Iterator<Item = Result<EventBatch>> + Send + 'static,
         thread_count: Option<NonZeroUsize>,
         progress: ProgressBar,

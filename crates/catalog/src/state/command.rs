@@ -151,6 +151,7 @@ define_commands![
     FinishRun,
     RenameProperty,
     RemoveDeletedEventTypes,
+    KeepStoredEvents,
     // Only the Raft logs of earlier releases have these.
     CommitSegmentsV2,
     CommitLoadV2,

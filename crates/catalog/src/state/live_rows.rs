@@ -6,13 +6,12 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use userseq_model::query::UNBOUNDED_RANGE;
 use userseq_model::{
     Coverage, Error, EventBatch, ParseSettings, Timestamp, WriteHistory, create_ambiguity_error, describe_ambiguity,
 };
 
 use super::write_histories::{MAX_LATENESS, describe_respelling};
-use super::{CatalogState, Dataset, DatasetId, Load, Sequence};
+use super::{CatalogState, Dataset, DatasetId, Sequence};
 
 /// The reply for a batch that is void because [`CatalogState::check_live_rows`] fails. No commit has this sequence.
 pub const AMBIGUOUS_ROWS: Sequence = Sequence(u64::MAX - 1);
@@ -38,30 +37,26 @@ pub struct LiveRows {
     has_key: bool,
     /// The stored settings on which their values depend, if there are any.
     pub settings: Option<Box<ParseSettings>>,
-    /// Whether they are from a file, and so do not count as a feed.
-    pub is_from_file: bool,
     /// Their greatest timestamp, if any has a [float id](EventBatch::has_float_ids).
     latest_float_id_time: Option<Timestamp>,
 }
 
 impl LiveRows {
     /// Describes `batches`, which were read for `dataset`.
-    pub fn from_batches(dataset: &Dataset, batches: &[EventBatch], is_from_file: bool) -> Result<Self, Error> {
+    pub fn from_batches(dataset: &Dataset, batches: &[EventBatch]) -> Result<Self, Error> {
         let (key, settings) = (&dataset.identity.key, EventBatch::join_parse_settings(batches)?);
         let find_latest_time = || batches.iter().flat_map(|batch| &batch.timestamps).max().copied();
         Ok(Self {
             coverage: Coverage::from_batches(batches, key),
             has_key: !key.is_empty(),
             settings: (!settings.is_empty()).then(|| settings.into()),
-            is_from_file,
             latest_float_id_time: batches.iter().any(EventBatch::has_float_ids).then(find_latest_time).flatten(),
         })
     }
 
     /// Adds the rows of `other` if they were read in the same way, and returns whether they were.
     pub fn try_merge(&mut self, other: &Self) -> bool {
-        let is_equal =
-            (self.has_key, &self.settings, self.is_from_file) == (other.has_key, &other.settings, other.is_from_file);
+        let is_equal = (self.has_key, &self.settings) == (other.has_key, &other.settings);
         if is_equal {
             self.coverage.merge(&other.coverage);
             self.latest_float_id_time = self.latest_float_id_time.max(other.latest_float_id_time);
@@ -94,16 +89,11 @@ impl CatalogState {
         let (Ok(dataset), Some(writes)) = (self.get_dataset_by_id(dataset_id), self.find_writes(dataset_id)) else {
             return false;
         };
-        let has_rows = |history: &WriteHistory| {
-            if rows.is_from_file { &history.loaded } else { &history.live }.covers(&rows.coverage)
-        };
-        let has_feed = || {
-            self.has_recent_feed(dataset_id, FEED_TIME_PRECISION)
-                && self.find_loaded_overlap_end(dataset, &rows.coverage) <= dataset.get_loaded_until()
-        };
+        let has_rows = |history: &WriteHistory| history.live.covers(&rows.coverage);
         !rows.is_stale(dataset)
             && has_rows(&writes.history)
-            && (rows.is_from_file || has_feed())
+            && self.has_recent_feed(dataset_id, FEED_TIME_PRECISION)
+            && self.find_loaded_overlap_end(dataset, &rows.coverage) <= dataset.get_loaded_until()
             && self.iter_open_replacements(dataset_id).all(|(_, replacement)| has_rows(&replacement.later_writes))
     }
 
@@ -114,7 +104,7 @@ impl CatalogState {
         rows: &LiveRows,
         type_names: impl IntoIterator<Item = &'a str>,
     ) -> Result<(), Error> {
-        if rows.is_from_file || dataset.identity.append || self.has_running_feed(dataset.id) {
+        if dataset.identity.append || self.has_running_feed(dataset.id) {
             return Ok(());
         }
         if let Some(end) = self.get_write_history(dataset.id).respelled_until
@@ -122,14 +112,14 @@ impl CatalogState {
         {
             return Err(create_ambiguity_error(&dataset.name, describe_respelling(end)));
         }
-        self.check_first_batch(dataset, ("feed", &rows.coverage), type_names)
+        self.check_first_batch(dataset, &rows.coverage, type_names)
     }
 
-    /// Fails if live rows with `coverage`, which come from `source`, may repeat loaded ones, unless a feed is running.
+    /// Fails if live rows with `coverage` may repeat loaded ones, unless a feed is running.
     pub(super) fn check_first_batch<'a>(
         &self,
         dataset: &Dataset,
-        (source, coverage): (&str, &Coverage),
+        coverage: &Coverage,
         type_names: impl IntoIterator<Item = &'a str>,
     ) -> Result<(), Error> {
         if dataset.identity.append || self.has_running_feed(dataset.id) {
@@ -138,7 +128,7 @@ impl CatalogState {
         let history = self.get_write_history(dataset.id);
         let Some(rows) = history.loaded.find_ambiguous_rows(coverage, MAX_LATENESS) else { return Ok(()) };
         let problem = format!(
-            "this {source} may repeat the {} that were loaded from files: its events are within 48 hours of them, and one \
+            "this feed may repeat the {} that were loaded from files: its events are within 48 hours of them, and one \
              side has rows without an event_id",
             rows.describe(type_names)
         );
@@ -165,70 +155,10 @@ impl CatalogState {
         }
     }
 
-    /// Returns whether `userseq ingest FILE` has sent batches to a dataset within [`FEED_IDLE_TIMEOUT`].
-    pub(super) fn has_file_series(&self, dataset_id: DatasetId) -> bool {
-        let commit_time = self.find_writes(dataset_id).and_then(|writes| writes.file_sent_at);
-        commit_time.is_some_and(|time| self.clock <= time + FEED_IDLE_TIMEOUT)
-    }
-
-    /// Fails if the batches that follow `load`, which has `coverage`, may tie with rows of files that have neither an id nor a key.
-    /// The replicas would keep a row that contradicts another file's, and drop one that agrees with a row of its own file.
-    fn check_file_batches(&mut self, dataset: &Dataset, load: &Load, coverage: &Coverage) -> Result<(), Error> {
-        // A series of such files is a feed, of which only the first is refused for times within `MAX_LATENESS`.
-        if load.count_events() == 0 && !self.has_file_series(dataset.id) {
-            self.check_first_batch(dataset, ("file", coverage), [])?;
-        }
-        let batch_rows = coverage.select_identified_rows();
-        self.raise_loaded_until(dataset.id, &batch_rows)?;
-        let loaded_until = self.get_dataset_by_id(dataset.id)?.get_loaded_until().unwrap_or(UNBOUNDED_RANGE.start);
-        let mut compared_rows = coverage.select_unidentified_rows();
-        compared_rows.remove_range(&(loaded_until..Timestamp::MAX), None);
-        compared_rows.merge(&self.get_write_history(dataset.id).loaded.select_unidentified_rows());
-        let Some(rows) = batch_rows.find_ambiguous_rows(&compared_rows, 0) else { return Ok(()) };
-        let problem = format!(
-            "`userseq ingest` cannot tell this file's {} from rows without an event_id that it or an earlier file has in the \
-             same hours; `userseq load {} FILE` compares them row by row",
-            rows.describe([]),
-            dataset.name
-        );
-        Err(create_ambiguity_error(&dataset.name, problem))
-    }
-
-    /// Makes the replicas compare the live batches of `userseq ingest FILE` with the rows of other files, which no probe does, or
-    /// fails. `load` is about to commit with `load_history`.
-    pub(super) fn compare_file_batches(
-        &mut self,
-        dataset: &Dataset,
-        load: &Load,
-        load_history: &WriteHistory,
-    ) -> Result<(), Error> {
-        let (history, coverage) = (self.get_write_history(dataset.id), &load_history.loaded);
-        // A file that is sent again was checked the first time, and overlaps its own rows.
-        let is_resent = !load_history.files.is_empty()
-            && load_history.files.keys().all(|source| history.files.contains_key(source))
-            && history.find_changed_file(load_history).is_none()
-            && history.loaded.covers(coverage);
-        if dataset.identity.append || (load_history.precedes_batches && is_resent) {
-            return Ok(());
-        }
-        if load_history.precedes_batches {
-            self.check_file_batches(dataset, load, coverage)?;
-        }
-        let earlier_loads =
-            self.loads.values().filter(|other| other.dataset_id == dataset.id && other.precedes_batches);
-        let overlap_ends =
-            earlier_loads.map(|other| coverage.find_overlap_end(&other.coverage.select_identified_rows()));
-        match overlap_ends.max().flatten() {
-            None => Ok(()),
-            overlap_end => self.update_identity_rules(dataset.id, overlap_end),
-        }
-    }
-
     /// Adds `rows`, which are about to commit, to the history of their dataset.
     pub(super) fn record_live_rows(&mut self, dataset_id: DatasetId, rows: &LiveRows) {
         if !self.has_live_rows(dataset_id, rows) {
-            let mut history = WriteHistory::default();
-            if rows.is_from_file { &mut history.loaded } else { &mut history.live }.merge(&rows.coverage);
+            let history = WriteHistory { live: rows.coverage.clone(), ..WriteHistory::default() };
             self.extend_history(dataset_id, &history);
             self.extend_open_replacements(dataset_id, &history);
         }
@@ -237,8 +167,7 @@ impl CatalogState {
     /// Returns the warning of a dataset whose running feed has reached the times of loaded rows. This state may lack `new_rows`.
     pub fn describe_feed_overlap(&self, dataset: &Dataset, new_rows: Option<&LiveRows>) -> Option<String> {
         let history = &self.find_writes(dataset.id).filter(|_| !dataset.identity.append)?.history;
-        let new_coverage = new_rows.filter(|rows| !rows.is_from_file).map(|rows| &rows.coverage);
-        let mut coverages = std::iter::once(&history.live).chain(new_coverage);
+        let mut coverages = std::iter::once(&history.live).chain(new_rows.map(|rows| &rows.coverage));
         let problem = format!(
             "some {} may count twice if their values differ: they came both from a feed and from files, and one side has rows \
              without an event_id",

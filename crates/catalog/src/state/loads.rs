@@ -67,9 +67,9 @@ pub struct Load {
     /// repeat one of its rows. Releases up to 0.5.0 recorded none, and hid no row.
     #[serde(default)]
     pub probed_sequence: Option<Sequence>,
-    /// Once it is committed: see [`WriteHistory::precedes_batches`].
+    /// Whether a row whose event is stored at the commit is dropped. Otherwise it replaces that event.
     #[serde(default)]
-    pub(super) precedes_batches: bool,
+    pub keeps_stored_events: bool,
     /// The key that its commit declares.
     #[serde(default)]
     pub declared_key: Option<DeclaredKey>,
@@ -231,13 +231,38 @@ impl Proposal for BeginLoad {
             part_histories: OrdMap::new(),
             coverage: Arc::default(),
             probed_sequence: None,
-            precedes_batches: false,
+            keeps_stored_events: false,
             declared_key: None,
             append: None,
         });
         state.loads.insert(id, load.clone());
         state.prune_source_columns();
         Ok(load)
+    }
+}
+
+/// Sets [`Load::keeps_stored_events`], before any replica has prepared the load.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct KeepStoredEvents {
+    /// The load.
+    pub load_id: LoadId,
+}
+
+impl Proposal for KeepStoredEvents {
+    type Reply = ();
+    const IS_RELAYED: bool = true;
+
+    fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
+        let load = state.get_load_mut(self.load_id)?;
+        if !load.keeps_stored_events && (load.status != LoadStatus::Open || load.replacement.is_some()) {
+            let message = format!(
+                "load {} cannot get keep_stored_events: its commit has begun, or it replaces a time range",
+                load.id
+            );
+            return Err(Error::new(ErrorCode::Conflict, message).into());
+        }
+        load.keeps_stored_events = true;
+        Ok(())
     }
 }
 

@@ -327,9 +327,7 @@ impl NewSegment {
                     // The rules change at a gap, which cannot lie within the segment.
                     let later_indexes = BTreeSet::from_iter(self.batches[index..].iter().map(|batch| batch.rows_index));
                     for rows in later_indexes.into_iter().filter_map(|index| self.rows.get(index?)) {
-                        if !rows.is_from_file {
-                            state.raise_loaded_until(dataset_id, &rows.coverage)?;
-                        }
+                        state.raise_loaded_until(dataset_id, &rows.coverage)?;
                     }
                 }
                 state.record_live_rows(dataset_id, rows);

@@ -33,9 +33,6 @@ pub(super) struct DatasetWrites {
     pub history: Arc<WriteHistory>,
     /// The catalog's clock at the last commit of the feed, or up to an hour earlier.
     pub feed_extended_at: Option<Duration>,
-    /// The catalog's clock at the last commit of a load that [precedes batches](WriteHistory::precedes_batches).
-    #[serde(default)]
-    pub file_sent_at: Option<Duration>,
     /// Whether [`WriteHistory::respelled_until`] is the time of an upgrade, because no query has found that of the last event.
     #[serde(default)]
     has_upgrade_bound: bool,
@@ -112,7 +109,6 @@ impl CatalogState {
             id_scheme: Some(dataset.id_scheme.clone().into()),
             loaded_until: dataset.get_loaded_until(),
             has_running_feed,
-            has_file_series: self.has_file_series(dataset.id),
             ..history
         }
     }
@@ -142,7 +138,17 @@ impl CatalogState {
             let problem = format!("{}; --allow-reread (allow_reread in HTTP) loads them", describe_respelling(end));
             return Err(create_ambiguity_error(&dataset.name, problem));
         }
-        let Some(rows) = history.live.find_ambiguous_rows(&load_history.loaded, MAX_LATENESS) else { return Ok(()) };
+        let mut feed_rows = history.live.clone();
+        // Release 0.5.0 recorded the rows of `userseq ingest FILE` that had an id or a key as a feed's. A series of such files
+        // continues, since the replicas have compared the load with each stored row.
+        if let Some(legacy) = dataset.id_scheme.legacy
+            && load.keeps_stored_events
+            && !load_history.loaded.has_generated_ids()
+        {
+            feed_rows.remove_range(&(UNBOUNDED_RANGE.start..legacy.until), None);
+            feed_rows.merge(&history.live.select_unidentified_rows());
+        }
+        let Some(rows) = feed_rows.find_ambiguous_rows(&load_history.loaded, MAX_LATENESS) else { return Ok(()) };
         let problem = format!(
             "this load may repeat the {} that a feed has sent: its events are within 48 hours of them, and one side has \
              rows without an event_id",
@@ -213,11 +219,6 @@ impl CatalogState {
         }
         self.check_loaded_rows(&load, &history, check)?;
         self.check_probe(&load, &history.loaded, check)?;
-        self.compare_file_batches(&dataset, &load, &history)?;
-        let precedes_batches = std::mem::take(&mut history.precedes_batches);
-        if std::mem::take(&mut history.has_file_series) || precedes_batches {
-            self.dataset_records[&dataset.id].writes.file_sent_at = Some(self.clock);
-        }
         if let Some(Replacement { range, base_sequence, later_writes }) = &load.replacement {
             // The events of the base are found by their identities, which such a load may have changed with the key's values.
             if dataset.key_sequence > *base_sequence && later_writes.loaded.overlaps_range(range) {
@@ -253,7 +254,6 @@ impl CatalogState {
         }
         let load = self.get_load_mut(load_id)?;
         (load.part_histories, load.coverage) = (Default::default(), Arc::new(history.loaded));
-        load.precedes_batches = precedes_batches;
         load.probed_sequence = check.probe.is_some().then_some(check.probed_sequence);
         load.replacement.iter_mut().for_each(|replacement| replacement.later_writes = Arc::default());
         Ok(())

@@ -136,6 +136,7 @@ impl LoadPreparer {
             let job_count =
                 selection.estimate_bytes(store.hash_range()).div_ceil(self.context.config.get_load_job_bytes());
             let (staged, rows, replacement) = (self.staged.clone(), selection.clone(), replacement.clone());
+            let keeps_stored_events = load.keeps_stored_events;
             let preparation = store.run_job_at(&self.context, JobPriority::Low, move |store| {
                 let read_inputs = |range| staged.read_inputs(&rows, range);
                 let outcome = store.prepare_load_in_jobs(
@@ -152,6 +153,9 @@ impl LoadPreparer {
                 let mut load = outcome?;
                 if let Some(Replacement { range, base_sequence, .. }) = replacement {
                     store.add_replaced_range(&mut load, base_sequence, &range)?;
+                }
+                if keeps_stored_events {
+                    load.keep_stored_events();
                 }
                 if needs_keyless_rows {
                     load.find_keyless_rows()?;

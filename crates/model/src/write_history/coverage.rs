@@ -128,13 +128,6 @@ impl Coverage {
             .any(|entry| [IdKind::Generated, IdKind::Assumed].iter().any(|kind| !entry.0[*kind as usize].is_empty()))
     }
 
-    /// Returns the rows that have an `event_id` or a key.
-    pub fn select_identified_rows(&self) -> Self {
-        let mut coverage = self.clone();
-        coverage.0.values_mut().for_each(|entry| entry.0[IdKind::Generated as usize] = TimeIntervals::default());
-        coverage
-    }
-
     /// Returns the rows that have neither an `event_id` nor a key.
     pub fn select_unidentified_rows(&self) -> Self {
         let mut coverage = self.clone();

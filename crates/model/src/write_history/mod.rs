@@ -42,18 +42,12 @@ pub struct WriteHistory {
     /// Only in an uncommitted load: whether some of `loaded` was computed while the dataset had no key.
     #[serde(default)]
     pub precedes_key: bool,
-    /// Only in an uncommitted load: whether the rows of `loaded` that have an id or a key will follow it as live batches.
-    #[serde(default)]
-    pub precedes_batches: bool,
     /// Only in a backup and its restore: see [`IdentityRules::loaded_until`](crate::IdentityRules::loaded_until).
     #[serde(default)]
     pub loaded_until: Option<Timestamp>,
     /// Only in a backup and its restore: whether a feed is running. Without it, one is if `live` has a row.
     #[serde(default)]
     pub has_running_feed: Option<bool>,
-    /// Only in a backup and its restore: whether a load that [precedes batches](Self::precedes_batches) is less than a week old.
-    #[serde(default)]
-    pub has_file_series: bool,
 }
 
 /// Summarises the rows that were read from a file.
@@ -104,9 +98,7 @@ impl WriteHistory {
         self.null_directories.extend(other.null_directories.clone());
         self.respelled_until = self.respelled_until.max(other.respelled_until);
         self.loaded_until = self.loaded_until.max(other.loaded_until);
-        self.has_file_series |= other.has_file_series;
         self.precedes_key |= other.precedes_key;
-        self.precedes_batches |= other.precedes_batches;
         self.has_running_feed = self.has_running_feed.max(other.has_running_feed);
         self.first_float_id_time = self.first_float_id_time.into_iter().chain(other.first_float_id_time).min();
         if self.files.len() > MAX_FILE_COUNT {

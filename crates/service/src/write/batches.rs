@@ -28,8 +28,6 @@ pub struct BatchRequest {
     pub adds_columns: bool,
     /// Overrides the dataset's parse settings.
     pub parse_options: ParseOptions,
-    /// Whether a load has recorded the rows as those of a file, so that they do not count as a feed.
-    pub is_from_file: bool,
 }
 
 /// A request, and its body.
@@ -82,8 +80,7 @@ impl WriteService {
         extended_dataset: Arc<Dataset>,
         batch: &LiveBatch,
     ) -> Result<ReadReport<Commit>> {
-        let mut ticket = self.node.issue_ingest_ticket()?;
-        ticket.is_from_file = batch.request.is_from_file;
+        let ticket = self.node.issue_ingest_ticket()?;
         let (body, key, mut reply) =
             self.parse_batch(Arc::clone(&extended_dataset), batch, batch.request.parse_options).await?;
         let Dataset { name, identity, schema, .. } = &*dataset;

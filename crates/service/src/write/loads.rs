@@ -6,7 +6,8 @@ use userseq_api::{
     FinishedPart, Load, LoadCommit, LoadCounts, LoadList, LoadRequest, LoadSummary, TableDefinition, parse_range,
 };
 use userseq_catalog::{
-    CatalogState, Dataset, ExtendDataset, LoadId, LoadPart, LoadStatus, Replacement, StoredTable, TableClaim,
+    CatalogState, Dataset, ExtendDataset, KeepStoredEvents, LoadId, LoadPart, LoadStatus, Replacement, StoredTable,
+    TableClaim,
 };
 use userseq_cluster::{CommitOptions, LoadHandle, LoadReceipt};
 use userseq_formats::limits::MAX_COLUMN_COUNT;
@@ -65,11 +66,15 @@ impl WriteService {
                 fingerprint,
                 replace: None,
                 base_load_id: None,
+                keep_stored_events: false,
             } => self.begin_table_load(principal, name, table, idempotency_key, fingerprint).await?,
             LoadRequest { table: Some(_), .. } => {
                 return Err(Error::invalid_request("table excludes the other fields but fingerprint"));
             }
-            LoadRequest { table: None, dataset, header, fingerprint, replace, base_load_id } => {
+            LoadRequest { replace: Some(_), keep_stored_events: true, .. } => {
+                return Err(Error::invalid_request("keep_stored_events excludes replace"));
+            }
+            LoadRequest { table: None, dataset, header, fingerprint, replace, base_load_id, keep_stored_events } => {
                 let replaced_range = replace.map(|range| parse_range(Some(&range.from), Some(&range.to))).transpose();
                 let replaced_range = replaced_range.map_err(|error| error.with_context("replace"))?;
                 let mut extension = None;
@@ -83,6 +88,9 @@ impl WriteService {
                     .node
                     .begin_load_with_base(name, idempotency_key, fingerprint, replaced_range, base_load_id)
                     .await?;
+                if keep_stored_events {
+                    self.node.catalog().propose(KeepStoredEvents { load_id: LoadId(load.load_id) }).await?;
+                }
                 if let Some(ExtendDataset { definition, settings, .. }) = extension {
                     self.extend_load(LoadId(load.load_id), &definition.properties, &settings, &Default::default())
                         .await?;

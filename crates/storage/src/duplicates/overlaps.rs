@@ -30,7 +30,7 @@ const MAX_SOURCE_COUNT: usize = 1 << 20;
 
 /// Counts the rows of `targets` that have no copy in `stored_views`, and are ties of a visible row of `remaining_views`. Two
 /// ties that both have a key, or both have only an `event_id`, are known to be distinct and do not count.
-/// `combined_views` have the rows of `targets` that keep values of a stored event, and so may have its `event_id`.
+/// `combined_views` have what a row of `targets` keeps of its stored copy, which may include an `event_id`.
 pub(crate) fn count_overlaps(
     targets: &[RunView],
     combined_views: &[RunView],

@@ -2,6 +2,7 @@
 //!
 //! The load's own runs never change. A row that keeps a value is written again, into a *combined* run, and the commit hides
 //! it in its own. The store tells the load of each later commit, which changes only the rows of the same identities.
+//! If the load keeps whole events, each row that has a stored copy is hidden likewise, and none is written again.
 //!
 //! Invariant: after [`KeptColumns::update`], the visible combined rows are exactly those that the newest snapshot gives.
 
@@ -88,8 +89,10 @@ pub(super) struct KeptColumns {
     columns: FileColumns,
     /// The combined runs. A row is hidden from the commit that removed its stored event.
     pub layer: Layer,
-    /// For each of the load's own runs, the rows that have a visible combined row.
+    /// For each of the load's own runs, the rows that have a visible combined row or, with `keeps_events`, a visible stored copy.
     pub combined_rows: Vec<Mask>,
+    /// Whether a stored event stays as it is. `layer` is then empty.
+    pub keeps_events: bool,
     queue: Arc<ChangeQueue>,
 }
 
@@ -97,12 +100,13 @@ impl KeptColumns {
     pub fn new(columns: FileColumns, state: &mut State) -> Self {
         let queue = Arc::default();
         state.change_queues.push(Arc::downgrade(&queue));
-        Self { columns, layer: Layer::create_uncommitted(), combined_rows: Vec::new(), queue }
+        Self { columns, layer: Layer::create_uncommitted(), combined_rows: Vec::new(), keeps_events: false, queue }
     }
 
     /// Returns whether `view` has a property that a row of the load may keep.
     pub fn may_keep_values(&self, view: &RunView, key: &DeclaredKey) -> bool {
-        view.run.footer.dictionaries.properties.iter().any(|stored| self.columns.may_keep(&stored.property.name, key))
+        let properties = &view.run.footer.dictionaries.properties;
+        !self.keeps_events && properties.iter().any(|stored| self.columns.may_keep(&stored.property.name, key))
     }
 
     /// Makes the next update start again from the newest snapshot.
@@ -147,6 +151,9 @@ impl KeptColumns {
                 Change::Removal { sequence, commit, earlier_views } => (*sequence, commit, earlier_views),
             };
             self.combine_rows(store, load, &std::mem::take(&mut added_views), &mut ambiguous_rows)?;
+            if self.keeps_events && self.combined_rows.iter().any(|mask| mask.hidden_count() > 0) {
+                return Ok(false);
+            }
             if self.layer.runs.is_empty() {
                 continue;
             }
@@ -194,6 +201,11 @@ impl KeptColumns {
         views: &[RunView],
         ambiguous_rows: &mut AmbiguousRows,
     ) -> Result<()> {
+        if self.keeps_events {
+            let copies = layer.find_copies(views, key)?;
+            self.combined_rows.iter_mut().zip(&copies).for_each(|(mask, copies)| mask.extend(copies));
+            return Ok(());
+        }
         let views =
             Vec::from_iter(views.iter().filter(|view| !key.is_empty() || self.may_keep_values(view, key)).cloned());
         let deleted_rows = find_copies(&views, deleted_events, key)?;

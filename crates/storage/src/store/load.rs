@@ -62,6 +62,13 @@ impl PreparedLoad {
         find_latest_timestamp(&self.list_views(), HashRange::FULL, bound)
     }
 
+    /// Makes the commit drop each row that has a stored copy, which it would otherwise replace. The counts and the [`Overlaps`]
+    /// are those of a load that replaces them. It excludes [`Store::add_replaced_range`].
+    pub fn keep_stored_events(&mut self) {
+        self.kept_columns.keeps_events = true;
+        self.kept_columns.invalidate();
+    }
+
     /// Finds the rows whose key is null, for [`Self::get_keyless_rows`].
     pub fn find_keyless_rows(&mut self) -> Result<()> {
         let snapshot = Snapshot::new(Sequence::MAX, HashRange::FULL, self.list_views().into());
@@ -245,7 +252,8 @@ impl Store {
         let stored_views = Vec::from_iter(layers.iter().flat_map(Layer::iter_latest_views));
         let remaining_views = load.list_remaining_views(&layers);
         let combined_views = Vec::from_iter(load.kept_columns.layer.iter_latest_views());
-        count_overlaps(&load.list_views(), &combined_views, &remaining_views, &stored_views, &load.key)
+        let kept_views = if load.kept_columns.keeps_events { &stored_views } else { &combined_views };
+        count_overlaps(&load.list_views(), kept_views, &remaining_views, &stored_views, &load.key)
     }
 
     /// Gives the properties of `load`, prepared by this store, their indexes in `schema`. It reads only the footers of the
@@ -292,10 +300,14 @@ impl Store {
 
 /// Publishes `load`, which has probed every current layer. Drop it after releasing the lock, because that may unlink files.
 fn commit_load(state: &mut State, sequence: Sequence, load: &mut PreparedLoad) {
-    let views = [&load.list_views()[..], &load.deleted_events].concat();
+    let mut views = [&load.list_views()[..], &load.deleted_events].concat();
     state.sequences.advance(sequence, !views.is_empty());
     if views.is_empty() {
         return;
+    }
+    if load.kept_columns.keeps_events {
+        views.clone_from(&load.deleted_events);
+        load.replaced_rows.values_mut().for_each(|masks| masks.fill(Mask::default()));
     }
     for (layer_id, deleted_rows) in &load.deleted_rows {
         let masks = load.replaced_rows.get_mut(layer_id).into_iter().flatten();

@@ -33,8 +33,8 @@ fn generate_write(rng: &mut impl Rng, model: &Model, is_bulk: bool, earlier_comm
     commit
 }
 
-/// Returns the number of combined rows and of overlaps that it has seen.
-fn run_history(seed: u64) -> Result<[u64; 2]> {
+/// Returns the number of combined rows and of overlaps that it has seen. With `keeps_stored_events`, most loads do so.
+fn run_history(seed: u64, keeps_stored_events: bool) -> Result<[u64; 2]> {
     let (store, mut model, rng) = (open_store(&MemoryDisk::new(), DIRECTORY)?, Model::new(), &mut create_rng(seed));
     model.key = DeclaredKey::new(seed.is_multiple_of(3).then_some("page"));
     let (mut open_loads, mut totals) = (Vec::new(), [0, 0]);
@@ -44,7 +44,9 @@ fn run_history(seed: u64) -> Result<[u64; 2]> {
         match rng.random_range(0..16) {
             0..4 => model.commit(generate_write(rng, &model, false, &earlier_commits)).apply(&store)?,
             4..7 => {
-                let commit = generate_write(rng, &model, true, &earlier_commits);
+                let mut commit = generate_write(rng, &model, true, &earlier_commits);
+                commit.keeps_stored_events =
+                    keeps_stored_events && commit.replaced_range.is_none() && rng.random_bool(0.8);
                 let mut load = commit.prepare_load(&store)?;
                 if rng.random_bool(0.8) {
                     store.update_load(&mut load)?;
@@ -80,12 +82,21 @@ fn run_history(seed: u64) -> Result<[u64; 2]> {
     Ok(totals)
 }
 
-#[test]
-fn concurrent_loads_keep_values_and_count_overlaps_as_the_model_does() -> Result<()> {
+fn check_histories(keeps_stored_events: bool) -> Result<()> {
     let seed_count = std::env::var("USERSEQ_SEED_COUNT").map_or(Ok(50), |text| text.parse())?;
-    let totals = (0..seed_count).map(run_history).collect::<Result<Vec<_>>>()?;
+    let totals = (0..seed_count).map(|seed| run_history(seed, keeps_stored_events)).collect::<Result<Vec<_>>>()?;
     assert!([0, 1].iter().all(|&index| totals.iter().map(|counts| counts[index]).sum::<u64>() > 100), "{totals:?}");
     Ok(())
+}
+
+#[test]
+fn concurrent_loads_keep_values_and_count_overlaps_as_the_model_does() -> Result<()> {
+    check_histories(false)
+}
+
+#[test]
+fn concurrent_loads_keep_stored_events_as_the_model_does() -> Result<()> {
+    check_histories(true)
 }
 
 pub fn create_event(user_id: &str, event_id: OwnedId, values: &[(&str, &str)]) -> Event {

@@ -199,6 +199,8 @@ pub struct Commit {
     pub file_columns: Vec<BTreeSet<String>>,
     /// The snapshot and the times of the events that a load deletes.
     pub replaced_range: Option<(u64, Range<i64>)>,
+    /// Whether a load drops its rows that have a stored copy.
+    pub keeps_stored_events: bool,
 }
 
 impl Commit {
@@ -288,6 +290,9 @@ impl Commit {
         if let Some((base_sequence, times)) = &self.replaced_range {
             store.add_replaced_range(&mut load, Sequence(*base_sequence), times)?;
         }
+        if self.keeps_stored_events {
+            load.keep_stored_events();
+        }
         Ok(load)
     }
 
@@ -371,6 +376,7 @@ impl Model {
         // earlier origin may be a repeat, which is not stored.
         let mut identities = BTreeSet::new();
         let mut new_rows = Vec::from_iter(rows.iter().zip(commit.iter_origins()));
+        new_rows.retain(|(row, _)| !commit.keeps_stored_events || !has_copy(row, &stored, key));
         new_rows
             .retain(|&(row, origin)| identities.insert(((!commit.is_bulk).then_some(origin), get_identity(row, key))));
         new_rows.sort_by_key(|&(row, origin)| (origin, !has_key(row, key)));

@@ -1,9 +1,10 @@
 //! `userseq ingest`.
 //!
-//! Batches are committed one after another, so the first copy of an event in the input wins. Each batch holds the
-//! rows that arrived during the previous commit: a slow stream is sent at once, and a fast one in large batches.
-
-mod file_load;
+//! Invariant: the first copy of an event wins, so no stored event changes.
+//!
+//! A file is one bulk load that keeps the stored events, and so has the ids and the checks of `userseq load`. Standard input is
+//! sent in live batches, one after another. Each holds the rows that arrived during the previous commit: a slow stream is sent at
+//! once, and a fast one in large batches.
 
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver};
@@ -15,21 +16,21 @@ use clap::Args;
 use indicatif::ProgressBar;
 use serde::Serialize;
 use userseq_client::Client;
-use userseq_client::wire::{DatasetDefinition, ReadReport};
+use userseq_client::wire::{DatasetDefinition, LoadCounts, LoadRequest, ReadReport};
 use userseq_formats::{
-    BatchGroup, Format, Units, assign_stream_ids, encode_live_body, open_inputs, read_stream, select_rows,
+    BatchGroup, Format, ReadOptions, Units, assign_stream_ids, encode_live_body, open_inputs, read_stream,
 };
-use userseq_model::{DeclaredKey, EventBatch, IdKind, IdScheme, Schema};
+use userseq_loader::Loader;
+use userseq_model::{ConflictPolicy, EventBatch, IdScheme, Schema};
 
-use self::file_load::{FileLoad, FirstPass};
 use super::export::print_warning;
 use crate::connection::{ClientArguments, find_schema, wait_until_visible};
-use crate::inputs::{InputArguments, extend_schema, start_input_bar, warn_of_absent_columns};
+use crate::inputs::{InputArguments, extend_schema, warn_of_absent_columns};
 use crate::output::print_json;
 use crate::progress::start_spinner;
 use crate::render::format_count;
 use crate::row_counts::RowCounts;
-use crate::signals::TerminationSignals;
+use crate::upload::{FileArguments, complete_load};
 
 const BATCH_ROW_COUNT: usize = 100_000;
 const BATCH_BYTE_COUNT: usize = 16 << 20;
@@ -42,8 +43,8 @@ const MAX_STREAM_MEMORY_ROW_COUNT: usize = 7 << 18;
 pub struct IngestArguments {
     /// The name of an existing dataset
     dataset: String,
-    /// The events. A file or directory is validated before any of it is sent, and its rows without an id or key are
-    /// committed as one load; standard input is sent as it arrives
+    /// The events. A file or directory is committed as one load that replaces no stored event; standard input is sent as it
+    /// arrives
     #[arg(default_value = "-")]
     file: PathBuf,
     /// Add the columns of the file that the dataset lacks to it
@@ -56,7 +57,7 @@ pub struct IngestArguments {
 /// What has been committed so far.
 #[derive(Default, Serialize)]
 struct Summary {
-    /// The sequence of the last batch.
+    /// The sequence of the last commit.
     sequence: Option<u64>,
     event_count: u64,
     conflict_count: u64,
@@ -65,90 +66,83 @@ struct Summary {
     rounded_value_count: u64,
 }
 
-/// Where the live batches go.
-struct Destination<'a> {
-    client: &'a Client,
-    dataset: &'a str,
-    /// Whether a load has recorded their rows as those of a file.
-    is_from_file: bool,
-}
-
 impl IngestArguments {
     pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
         let client = arguments.create_writer()?;
-        let mut schema = find_schema(&client, &self.dataset).await?.with_context(|| {
+        let schema = find_schema(&client, &self.dataset).await?.with_context(|| {
             format!("dataset {:?} does not exist; `userseq load` or `userseq dataset put` creates it", self.dataset)
         })?;
         let options = self.input.create_read_options()?.adapt_to_schema(&schema);
-        let identity = client.get_dataset(&self.dataset).await?.identity;
-        let key = identity.key.clone();
-        let mut destination = Destination { client: &client, dataset: &self.dataset, is_from_file: false };
-        let mut summary = Summary::default();
-        let outcome = if self.file == Path::new("-") {
-            ensure!(!self.add_columns, "--add-columns requires a file or a directory");
-            let units = read_stream("standard input", Box::new(std::io::stdin()), &options, &schema)?;
-            let progress = start_spinner("Sending");
-            let scheme = client.get_id_scheme(&self.dataset).await?;
-            let (mut assign_ids, mut unchecked_options) =
-                (create_id_generator(scheme, schema.clone()), Some(options.clone()));
-            let (dataset, parse_options) = (self.dataset.clone(), options.parsing);
-            let prepare_batch = move |batch| {
-                unchecked_options.take().inspect(|options| warn_of_absent_columns(options, "standard input"));
-                parse_options.check_live_rows((&dataset, &identity), &schema.parsing, std::slice::from_ref(&batch))?;
-                assign_ids(batch)
-            };
-            let batches = start_reader(iter::once(Ok(units)), prepare_batch, progress.clone());
-            let outcome = send_batches(&destination, batches, &mut summary, progress).await;
-            self.input.report_rejected_rows(&options)?;
-            if outcome.is_ok() {
-                let describe_commits = || format!("{} events were committed", summary.event_count);
-                options.check_stream_columns("standard input").with_context(describe_commits)?;
-            }
-            outcome
-        } else {
-            let inputs = open_inputs(std::slice::from_ref(&self.file), &options)?;
-            if self.add_columns {
-                schema = extend_schema(schema, &inputs)?;
-            }
-            let load = FileLoad { client: &client, dataset: &self.dataset, schema: &schema, key: &key };
-            let FirstPass { commit, row_count } =
-                load.run(inputs.clone(), || self.input.report_rejected_rows(&options)).await?;
-            if let Some(ReadReport { outcome: commit, rounded_value_count }) = commit {
-                let (sequence, event_count) = (Some(commit.sequence), commit.event_count);
-                // A second pass counts the rounded values of all rows again.
-                let rounded_value_count = if event_count == row_count { rounded_value_count } else { 0 };
-                let batch_count = u64::from(event_count > 0);
-                summary = Summary { sequence, event_count, conflict_count: 0, batch_count, rounded_value_count };
-                destination.is_from_file = true;
-            } else if self.add_columns {
-                client.add_columns(&self.dataset, &DatasetDefinition::from_schema(&schema)).await?;
-            }
-            let inputs = if summary.event_count < row_count { inputs } else { Vec::new() };
-            let progress = start_input_bar("Sending", &inputs);
-            let keep_rows_with_ids = move |batch: EventBatch| {
-                let rows = list_rows(&batch, &key, true);
-                Ok(select_rows(batch, &rows))
-            };
-            let files = inputs.into_iter().map(move |input| input.read_units(&schema));
-            let batches = start_reader(files, keep_rows_with_ids, progress.clone());
-            // Since the first pass, a signal no longer ends the process.
-            let sending = send_batches(&destination, batches, &mut summary, progress);
-            TerminationSignals::install()?.run_interruptibly(sending).await
+        let summary = match self.file == Path::new("-") {
+            true => self.send_stream(&client, schema, &options).await?,
+            false => self.load_files(&client, schema, &options).await?,
         };
-        outcome.with_context(|| {
-            format!("stopped after {} events; sending the same input again adds no duplicates", summary.event_count)
-        })?;
         if let Some(sequence) = summary.sequence {
             wait_until_visible(&client, sequence).await;
         }
         print_json(&ReadReport { rounded_value_count: summary.rounded_value_count, outcome: summary })
     }
-}
 
-/// Returns the rows of `batch` that have an `event_id` or `key` if `has_id` is set, and else the others.
-fn list_rows(batch: &EventBatch, key: &DeclaredKey, has_id: bool) -> Vec<usize> {
-    let get_kind = batch.classify_ids(key);
-    (0..batch.len()).filter(|row| (get_kind(*row) != IdKind::Generated) == has_id).collect()
+    async fn send_stream(&self, client: &Client, schema: Schema, options: &ReadOptions) -> Result<Summary> {
+        ensure!(!self.add_columns, "--add-columns requires a file or a directory");
+        let identity = client.get_dataset(&self.dataset).await?.identity;
+        let units = read_stream("standard input", Box::new(std::io::stdin()), options, &schema)?;
+        let progress = start_spinner("Sending");
+        let scheme = client.get_id_scheme(&self.dataset).await?;
+        let (mut assign_ids, mut unchecked_options) =
+            (create_id_generator(scheme, schema.clone()), Some(options.clone()));
+        let (dataset, parse_options) = (self.dataset.clone(), options.parsing);
+        let prepare_batch = move |batch| {
+            unchecked_options.take().inspect(|options| warn_of_absent_columns(options, "standard input"));
+            parse_options.check_live_rows((&dataset, &identity), &schema.parsing, std::slice::from_ref(&batch))?;
+            assign_ids(batch)
+        };
+        let (batches, mut summary) = (start_reader(units, prepare_batch, progress.clone()), Summary::default());
+        let outcome = send_batches(client, &self.dataset, batches, &mut summary, progress).await;
+        self.input.report_rejected_rows(options)?;
+        outcome.with_context(|| {
+            format!("stopped after {} events; sending the same input again adds no duplicates", summary.event_count)
+        })?;
+        let describe_commits = || format!("{} events were committed", summary.event_count);
+        options.check_stream_columns("standard input").with_context(describe_commits)?;
+        Ok(summary)
+    }
+
+    async fn load_files(&self, client: &Client, mut schema: Schema, options: &ReadOptions) -> Result<Summary> {
+        let (dataset, source) = (&self.dataset, FileArguments { files: vec![self.file.clone()], threads: None });
+        let inputs = open_inputs(&source.files, options)?;
+        if self.add_columns {
+            schema = extend_schema(schema, &inputs)?;
+        }
+        let (part, definition) = (source.read_part(inputs, &schema).await?, DatasetDefinition::from_schema(&schema));
+        if part.is_empty {
+            self.input.report_rejected_rows(options)?;
+            if self.add_columns {
+                client.add_columns(dataset, &definition).await?;
+            }
+            return Ok(Summary::default());
+        }
+        let request = LoadRequest { dataset: Some(definition), keep_stored_events: true, ..LoadRequest::default() };
+        let loader =
+            Loader { client, dataset, load_id: client.begin_load_with(dataset, None, &request).await?.load_id };
+        let upload = async {
+            Ok(part.upload(&loader, 0, None, || self.input.report_rejected_rows(options)).await?.rounded_value_count)
+        };
+        let ReadReport { outcome: commit, rounded_value_count } =
+            complete_load(&loader, ConflictPolicy::KeepFirst.into(), false, upload).await?;
+        if let Some(LoadCounts { replaced_count: row_count @ 1.., .. }) = commit.counts {
+            eprintln!(
+                "note: {row_count} rows were dropped because their events are stored; `userseq load` replaces events"
+            );
+        }
+        Ok(Summary {
+            sequence: Some(commit.sequence),
+            event_count: commit.event_count,
+            conflict_count: commit.counts.map_or(0, |counts| counts.conflict_count),
+            batch_count: 1,
+            rounded_value_count,
+        })
+    }
 }
 
 /// Returns the function that generates the missing ids of each batch of a stream. A row has the id of one of another stream
@@ -167,15 +161,15 @@ fn create_id_generator(scheme: IdScheme, schema: Schema) -> impl FnMut(EventBatc
     }
 }
 
-/// Parses the units of each of `files` on a thread, and passes each batch through `prepare_batch`.
+/// Parses `units` on a thread, and passes each batch through `prepare_batch`.
 fn start_reader(
-    mut files: impl Iterator<Item = userseq_formats::Result<Units>> + Send + 'static,
+    mut units: Units,
     mut prepare_batch: impl FnMut(EventBatch) -> Result<EventBatch> + Send + 'static,
     progress: ProgressBar,
 ) -> Receiver<Result<EventBatch>> {
     let (sender, receiver) = mpsc::sync_channel(QUEUED_BATCH_COUNT);
     thread::spawn(move || {
-        let mut forward_batches = |mut units: Units| -> Result<()> {
+        let mut forward_batches = || -> Result<()> {
             while let Some(unit) = units.next().transpose()? {
                 progress.inc(unit.byte_count());
                 for batch in unit.read_batches() {
@@ -184,7 +178,7 @@ fn start_reader(
             }
             Ok(())
         };
-        if let Err(error) = files.try_for_each(|units| forward_batches(units?)) {
+        if let Err(error) = forward_batches() {
             // The receiver is gone only if the command has already failed.
             let _ = sender.send(Err(error));
         }
@@ -193,7 +187,8 @@ fn start_reader(
 }
 
 async fn send_batches(
-    &Destination { client, dataset, is_from_file }: &Destination<'_>,
+    client: &Client,
+    dataset: &str,
     batches: Receiver<Result<EventBatch>>,
     summary: &mut Summary,
     progress: ProgressBar,
@@ -210,7 +205,7 @@ async fn send_batches(
     let mut has_warned = false;
     while let Some(body) = bodies.recv().await {
         let (body, batches) = body?;
-        let commit = client.send_file_events(dataset, Format::Arrow.content_type(), body, None, is_from_file).await?;
+        let commit = client.send_events(dataset, Format::Arrow.content_type(), body, None).await?;
         if let Some(warning) = commit.identity_warning.filter(|_| !std::mem::replace(&mut has_warned, true)) {
             print_warning(&warning);
         }

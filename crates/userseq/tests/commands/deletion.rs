@@ -60,7 +60,9 @@ fn erased_user_leaves_every_file_of_every_node() {
     let _cluster = shell.start_cluster_with(3, "-- --snapshot-retention 10s --flush-interval 2s");
     let directory = &shell.get_path("data");
     shell.write_file("events.csv", EVENTS);
-    for command in ["load ads", "ingest ads", "load dropped"] {
+    shell.run("load ads events.csv");
+    shell.send_live_rows("ads", "events.csv");
+    for command in ["ingest ads", "load dropped"] {
         shell.run(&format!("{command} events.csv"));
     }
     shell.write_file("crm.csv", "user_id,email\nsecret-user,secret-address\n7,public\n");

@@ -67,7 +67,7 @@ fn the_status_names_dropped_corrections_and_retries_with_their_remedies() {
         "live.csv",
         format!("{HEADER},revenue\n{},2\n{retry},10\n{},100\n", format_identity(0), format_identity(2)),
     );
-    shell.run("ingest shop live.csv");
+    shell.send_live_rows("shop", "live.csv");
     let status = shell.run_json("dataset status shop --all-events");
     let (duplicates, ids) = (&status["live_duplicates"], &status["repeated_ids"]);
     assert_eq!([&duplicates["row_count"], &duplicates["correction_count"], &ids["event_count"]], [2, 1, 1]);

@@ -141,6 +141,11 @@ impl Shell {
         wait_for_success(self.spawn(arguments))
     }
 
+    /// Runs `userseq ingest` with `arguments` and `file_name` as its standard input, which it sends in live batches.
+    pub fn send_live_rows(&self, arguments: &str, file_name: &str) {
+        wait_for_success(self.spawn_script(&format!("userseq ingest {arguments} < {file_name}")));
+    }
+
     /// Runs a command that must succeed, and parses its standard output.
     pub fn run_json(&self, arguments: &str) -> Value {
         serde_json::from_str(&self.run(&format!("{arguments} --format json"))).unwrap()

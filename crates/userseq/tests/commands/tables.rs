@@ -120,7 +120,7 @@ fn derived_fields_equal_stored_ones_through_deltas_compaction_and_a_restore() {
     shell.run("load ads base.csv");
     put_tables(&shell);
     check_derived_fields(&shell, "ads");
-    shell.run("ingest ads live.csv");
+    shell.send_live_rows("ads", "live.csv");
     shell.run("erase ads u1 u2 --yes");
     check_derived_fields(&shell, "ads");
     shell.run("dataset compact ads");

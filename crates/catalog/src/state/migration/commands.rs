@@ -147,7 +147,7 @@ impl Proposal for RecordLiveRows {
         if !self.has_key && !dataset.identity.key.is_empty() {
             history.assume_ids();
         }
-        state.check_first_batch(&dataset, ("feed", &history.live), [])?;
+        state.check_first_batch(&dataset, &history.live, [])?;
         state.extend_history(dataset.id, &history);
         Ok(state.raise_loaded_until(dataset.id, &history.live)?)
     }

@@ -21,10 +21,7 @@ use crate::context::Context;
 
 /// Shows that the replicas had room for one more live batch. It is issued before the batch is parsed.
 #[derive(Debug)]
-pub struct IngestTicket {
-    /// Whether a load has recorded the rows of the batch as those of a file, so that they do not count as a feed.
-    pub is_from_file: bool,
-}
+pub struct IngestTicket(());
 
 pub(super) struct Admission {
     context: Arc<Context>,
@@ -79,7 +76,7 @@ impl Admission {
             let message = format!("the replicas are {lag_seconds:.0} s and {event_count} events behind the log");
             return Err(Error::new(ErrorCode::Overloaded, message));
         }
-        self.pending.lock().check_delay().map(|()| IngestTicket { is_from_file: false })
+        self.pending.lock().check_delay().map(|()| IngestTicket(()))
     }
 
     /// Reserves room for a batch.
