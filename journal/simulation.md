@@ -143,3 +143,27 @@ per machine was no overload, and the rate is now 40 MB/s.
 | One node's fast clock made a future event count, and `complete_until` then followed the watermark. | The new check of `complete_until`; 1 of 300 seeds and a scripted case | The voters' clocks bound the time of a commit. Writes during a wrong clock get the documented minute of tolerance. |
 | A lagging replica fell further behind with every load, so moves and the log floor stalled. | 1 of 300 seeds, and the case of snapshot retention | Fixed in 1020fc0. |
 | After a cluster shrank from two nodes to one, the restarted voter waited for the removed node. | Seed 435 at 7c07e94 | Fixed in 5185eaf: a power loss had reverted the renamed identity file. |
+
+## A cost for scans
+
+Scans took no simulated time, so nothing tested how shares, takeovers and hedges follow the speeds of 300 nodes. A machine can now have one scan
+thread, which charges each unit by its width, its query and the machine's current speed (`scan_thread.rs`).
+
+| option | outcome |
+|---|---|
+| A sleep before the scan's job | The scan could not be shortened or report progress meanwhile, so takeovers would go untested. Not built. |
+| A cost for each real unit | A share of 50 events has few units or none. Not built. |
+| **A first pass over units of the simulation's own, inside `Engine::scan`** | Chosen. It uses the real tail, priorities and usage counters, and the cluster's code has no hook. |
+
+The model has no cache, so moved users cost no more than a node's own; on machines they cost 1.4 to 10 times as much. Messages do not compete with scans, later rounds are
+free, and admission gets no costs. The results are therefore optimistic.
+
+Queries cost 30 to 185 ms on an even share, and arrive as a Poisson process. At any time three machines run at 0.4 of their speed, each for 10 to 60 s.
+With the balancing of f78bbc39, under seeds 0 and 1:
+
+| machines | 60% load: p50; p99 (s) | with slow machines | twice the capacity: answers, by cost | p99 afterwards, against before |
+|---|---|---|---|---|
+| 30 | 0.13; 0.65 and 0.14; 0.53 | 0.40; **3.3** and 0.46; **3.6** | 0.96 to 0.98 of the capacity | 1.0 |
+| 300 | 0.13; 0.65 and 0.14; 0.54 | 0.36; **2.9** and 0.90; **3.6** | 0.96 to 0.99 | 1.0 |
+
+No query failed beside the slow machines. In the debug profile a seed takes about 25 CPU seconds on 30 machines, and six minutes on 300.
