@@ -3,12 +3,13 @@
 //! Invariant: after [`Environment::shut_down`] no task of the environment is polled and no blocking job starts.
 
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -20,12 +21,14 @@ pub struct Environment {
     host: Arc<dyn Host>,
     shutdown: CancellationToken,
     tracker: TaskTracker,
+    /// The first call of [`Self::get_next_tick`].
+    tick_origin: Arc<OnceLock<Instant>>,
 }
 
 impl Environment {
     /// Creates an environment on `host`.
     pub fn new(host: Arc<dyn Host>) -> Self {
-        Self { host, shutdown: CancellationToken::new(), tracker: TaskTracker::new() }
+        Self { host, shutdown: CancellationToken::new(), tracker: TaskTracker::new(), tick_origin: Arc::default() }
     }
 
     /// Creates an environment on [`SystemHost`].
@@ -51,6 +54,19 @@ impl Environment {
     /// Returns a random duration between half of `duration` and one and a half times `duration`.
     pub fn add_jitter(&self, duration: Duration) -> Duration {
         duration.mul_f64(0.5 + (self.generate_random() % 1024) as f64 / 1024.0)
+    }
+
+    /// Returns the next multiple of `period`, counted from an origin that all tasks of this environment share.
+    pub fn get_next_tick(&self, period: Duration) -> Instant {
+        let now = Instant::now();
+        let elapsed = now - *self.tick_origin.get_or_init(|| now);
+        now + period - Duration::from_nanos((elapsed.as_nanos() % period.as_nanos().max(1)) as u64)
+    }
+
+    /// Sleeps until [`Self::get_next_tick`]. Periodic local work uses this, so that its tasks share their wake-ups: on a busy
+    /// core, one of those costs more than most tasks do.
+    pub async fn sleep_until_tick(&self, period: Duration) {
+        tokio::time::sleep_until(self.get_next_tick(period)).await;
     }
 
     /// Runs `future` in the background until it completes, is aborted, or the node shuts down.

@@ -86,6 +86,22 @@ async fn shutdown_drops_the_tasks_of_a_node_and_of_its_children() {
     assert_eq!(receiver.try_recv(), Err(oneshot::error::TryRecvError::Closed));
 }
 
+#[tokio::test(start_paused = true)]
+async fn periodic_tasks_wake_together_whenever_they_started() {
+    let (environment, start_time) = (Environment::from_system(), tokio::time::Instant::now());
+    let list_wake_times = async |delay_millis, period_millis| {
+        tokio::time::sleep(Duration::from_millis(delay_millis)).await;
+        let mut times = Vec::new();
+        for _ in 0..3 {
+            environment.sleep_until_tick(Duration::from_millis(period_millis)).await;
+            times.push(start_time.elapsed().as_millis());
+        }
+        times
+    };
+    let times = tokio::join!(biased; list_wake_times(0, 500), list_wake_times(130, 1000));
+    assert_eq!(times, (vec![500, 1000, 1500], vec![1000, 2000, 3000]));
+}
+
 #[test]
 fn damaged_or_newer_frames_are_rejected() {
     let bytes = frame::encode("text");
@@ -116,12 +132,15 @@ async fn request_of_another_release_is_answered_with_the_supported_version() {
     }
 }
 
+fn create_grpc_rpc(address: String) -> Rpc {
+    Rpc::new(Environment::from_system(), Arc::new(GrpcTransport::new(None)), address)
+}
+
 /// Returns a server on a free loopback port, and a client of the same cluster.
 async fn start_grpc_pair() -> (Rpc, Rpc) {
-    let create_rpc =
-        |address: String| Rpc::new(Environment::from_system(), Arc::new(GrpcTransport::new(None)), address);
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let (server, client) = (create_rpc(listener.local_addr().unwrap().to_string()), create_rpc("client".to_owned()));
+    let (server, client) =
+        (create_grpc_rpc(listener.local_addr().unwrap().to_string()), create_grpc_rpc("client".to_owned()));
     tokio::spawn(axum::serve(listener, create_router(server.clone())).into_future());
     client.set_identity(ClusterId(1), NodeId(2));
     (server, client)
@@ -150,4 +169,16 @@ async fn grpc_cancels_the_handler_when_the_caller_leaves() {
         sender = handler_receiver.recv() => sender.unwrap(),
     };
     tokio::time::timeout(TIMEOUT, response_sender.closed()).await.unwrap();
+}
+
+#[tokio::test]
+async fn grpc_connects_again_after_a_refusal() {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let server = create_grpc_rpc(socket.local_addr().unwrap().to_string());
+    let (peer, client, request) = (serve_echo(&server), create_grpc_rpc("client".to_owned()), Echo(Bytes::new()));
+    client.set_identity(ClusterId(1), NodeId(2));
+    assert!(matches!(client.call(&peer, &request, TIMEOUT).await, Err(RpcError::Unreachable(_))));
+    tokio::spawn(axum::serve(socket.listen(1).unwrap(), create_router(server)).into_future());
+    assert_eq!(client.call(&peer, &request, TIMEOUT).await, Ok(Bytes::new()));
 }

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use rcgen::{CertificateParams, DnType, ExtendedKeyUsagePurpose, KeyPair};
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::client::Resumption;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::pki_types::PrivatePkcs8KeyDer;
 use tokio_rustls::rustls::server::WebPkiClientVerifier;
 use tokio_rustls::rustls::version::TLS13;
-use tokio_rustls::rustls::{RootCertStore, ServerConfig};
-use tonic::transport::{Certificate, ClientTlsConfig, Identity};
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+use userseq_runtime::grpc::PeerTls;
 
 use super::{ClusterSecret, SecurityError};
 
@@ -21,7 +22,7 @@ pub(crate) struct NodeTls {
     /// Accepts clients without a certificate, and nodes with one that the cluster's authority signed.
     pub acceptor: TlsAcceptor,
     /// Connects to other nodes and presents this node's certificate.
-    pub peer_config: ClientTlsConfig,
+    pub peer_config: PeerTls,
 }
 
 impl NodeTls {
@@ -44,20 +45,25 @@ impl NodeTls {
         let mut roots = RootCertStore::empty();
         roots.add(secret.authority.der().clone())?;
         let provider = Arc::new(aws_lc_rs::default_provider());
-        let verifier = WebPkiClientVerifier::builder_with_provider(Arc::new(roots), Arc::clone(&provider))
+        let verifier = WebPkiClientVerifier::builder_with_provider(Arc::new(roots.clone()), Arc::clone(&provider))
             .allow_unauthenticated()
             .build()?;
         let private_key = PrivatePkcs8KeyDer::from(key_pair.serialize_der());
-        let mut server_config = ServerConfig::builder_with_provider(provider)
+        let mut server_config = ServerConfig::builder_with_provider(Arc::clone(&provider))
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(verifier)
-            .with_single_cert(vec![certificate.der().clone()], private_key.into())?;
+            .with_single_cert(vec![certificate.der().clone()], private_key.clone_key().into())?;
         server_config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
 
-        let peer_config = ClientTlsConfig::new()
-            .domain_name(NODE_NAME)
-            .ca_certificate(Certificate::from_pem(secret.get_authority_pem()))
-            .identity(Identity::from_pem(certificate.pem(), key_pair.serialize_pem()));
+        let mut client_config = ClientConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&TLS13])?
+            .with_root_certificates(roots)
+            .with_client_auth_cert(vec![certificate.der().clone()], private_key.into())?;
+        client_config.alpn_protocols = vec![b"h2".to_vec()];
+        // All peers have one name, under which a session would be offered to nodes that cannot resume it.
+        client_config.resumption = Resumption::disabled();
+        let peer_config =
+            PeerTls { connector: TlsConnector::from(Arc::new(client_config)), server_name: NODE_NAME.try_into()? };
         Ok(Self { acceptor: TlsAcceptor::from(Arc::new(server_config)), peer_config })
     }
 }

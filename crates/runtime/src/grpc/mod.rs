@@ -1,17 +1,21 @@
 //! The production transport: unary gRPC calls with opaque payloads, on the port that also serves HTTP.
 
+mod connection;
+
 use std::collections::HashMap;
-use std::error::Error;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::extract::{Path, State};
 use bytes::{Buf, BufMut, Bytes};
+use futures::TryFutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tonic::Status;
 use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
-use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
 
+pub use self::connection::PeerTls;
+use self::connection::{CallError, Connection, describe_root_cause};
 use crate::{Rpc, Transport, TransportError};
 
 /// The path prefix of every RPC. The service name follows it.
@@ -19,18 +23,10 @@ pub const PATH_PREFIX: &str = "/userseq.Node/";
 /// The size limit of a request or response, in bytes.
 pub const MAX_MESSAGE_SIZE: usize = 1 << 30;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// A connection whose peer lost power is replaced after an unanswered ping. Only connections in use are pinged.
-const PING_INTERVAL: Duration = Duration::from_secs(5);
-const PING_TIMEOUT: Duration = Duration::from_secs(10);
-/// Keeps the path of an idle connection open through address translators and on-demand tunnels.
-const TCP_KEEPALIVE_TIME: Duration = Duration::from_secs(20);
 /// A connection closes once it has started no call for one to two such periods and its calls have ended.
 const IDLE_PERIOD: Duration = Duration::from_secs(120);
 /// The same for the catalog, whose lasting connections are never idle. It rids the voters of the others sooner.
 const CATALOG_IDLE_PERIOD: Duration = Duration::from_secs(10);
-const STREAM_WINDOW_SIZE: u32 = 4 << 20;
-const CONNECTION_WINDOW_SIZE: u32 = 32 << 20;
 
 /// Returns the routes that serve `rpc`. Merge them into the node's router, and set `TCP_NODELAY` on its connections.
 pub fn create_router(rpc: Rpc) -> axum::Router {
@@ -68,7 +64,7 @@ impl tonic::server::UnaryService<Bytes> for Dispatcher {
 pub struct GrpcTransport {
     /// By [`ConnectionClass`].
     channels: [Mutex<Channels>; 4],
-    tls: Option<ClientTlsConfig>,
+    tls: Option<PeerTls>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -101,8 +97,8 @@ impl ConnectionClass {
 struct Channels {
     period: Duration,
     period_start: Instant,
-    current: HashMap<String, Channel>,
-    previous: HashMap<String, Channel>,
+    current: HashMap<String, Arc<Connection>>,
+    previous: HashMap<String, Arc<Connection>>,
 }
 
 impl Channels {
@@ -116,52 +112,28 @@ impl Channels {
         }
     }
 
-    fn find_channel(&mut self, address: &str) -> Option<Channel> {
+    fn find_channel(&mut self, address: &str) -> Option<Arc<Connection>> {
         self.current.extend(self.previous.remove_entry(address));
-        self.current.get(address).cloned()
+        self.current.get(address).filter(|connection| !connection.has_failed()).cloned()
     }
 }
 
 impl GrpcTransport {
     /// Creates a transport that uses TLS if `tls` is given, and plain HTTP/2 otherwise.
-    pub fn new(tls: Option<ClientTlsConfig>) -> Self {
+    pub fn new(tls: Option<PeerTls>) -> Self {
         let idle_periods = [CATALOG_IDLE_PERIOD, CATALOG_IDLE_PERIOD, IDLE_PERIOD, IDLE_PERIOD];
         Self { channels: idle_periods.map(Channels::new).map(Mutex::new), tls }
     }
 
-    fn get_channel(&self, address: &str, service: &str) -> Result<Channel, tonic::transport::Error> {
+    fn get_channel(&self, address: &str, service: &str) -> Result<Arc<Connection>, CallError> {
         self.channels.iter().for_each(|channels| channels.lock().drop_idle_channels());
         let mut channels = self.channels[ConnectionClass::from_service(service) as usize].lock();
         if let Some(channel) = channels.find_channel(address) {
             return Ok(channel);
         }
-        let endpoint = match &self.tls {
-            Some(tls) => Endpoint::from_shared(format!("https://{address}"))?.tls_config(tls.clone())?,
-            None => Endpoint::from_shared(format!("http://{address}"))?,
-        };
-        let channel = endpoint
-            .connect_timeout(CONNECT_TIMEOUT)
-            .tcp_keepalive(Some(TCP_KEEPALIVE_TIME))
-            .http2_keep_alive_interval(PING_INTERVAL)
-            .keep_alive_timeout(PING_TIMEOUT)
-            .initial_stream_window_size(STREAM_WINDOW_SIZE)
-            .initial_connection_window_size(CONNECTION_WINDOW_SIZE)
-            .connect_lazy();
+        let channel = Arc::new(Connection::open(address, self.tls.clone())?);
         channels.current.insert(address.to_owned(), channel.clone());
         Ok(channel)
-    }
-
-    async fn send_request(
-        &self,
-        address: &str,
-        service: &str,
-        request: Bytes,
-    ) -> Result<Bytes, Box<dyn Error + Send + Sync>> {
-        let channel = self.get_channel(address, service)?;
-        let mut client = tonic::client::Grpc::new(channel).max_decoding_message_size(MAX_MESSAGE_SIZE);
-        client.ready().await?;
-        let path = format!("{PATH_PREFIX}{service}").try_into()?;
-        Ok(client.unary(tonic::Request::new(request), path, BytesCodec).await?.into_inner())
     }
 }
 
@@ -172,15 +144,10 @@ impl Transport for GrpcTransport {
         service: &'static str,
         request: Bytes,
     ) -> BoxFuture<'a, Result<Bytes, TransportError>> {
-        Box::pin(async move {
-            self.send_request(address, service, request).await.map_err(|error| {
-                let mut cause: &dyn Error = &*error;
-                while let Some(source) = cause.source() {
-                    cause = source;
-                }
-                TransportError(format!("{address}: {cause}"))
-            })
-        })
+        let call = async move { self.get_channel(address, service)?.call(service, request).await };
+        let describe_error =
+            move |error: CallError| TransportError(format!("{address}: {}", describe_root_cause(&*error)));
+        Box::pin(call.map_err(describe_error))
     }
 }
 
