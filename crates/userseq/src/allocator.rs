@@ -56,7 +56,8 @@ fn split_periodically() {
     loop {
         let start = Instant::now();
         let mappings = std::fs::read_to_string("/proc/self/maps").unwrap_or_default();
-        for arena in mappings.lines().filter_map(parse_arena) {
+        // The start of the heap is a mapping of its own. It has no huge pages, and the most page table entries to visit.
+        for arena in mappings.lines().filter_map(parse_arena).filter(|arena| !arena.contains(&HEAP_START)) {
             for address in arena.clone().step_by(SPLIT_STEP_BYTES) {
                 split_partial_huge_pages(address..arena.end.min(address + SPLIT_STEP_BYTES));
             }
