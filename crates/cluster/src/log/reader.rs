@@ -143,10 +143,10 @@ impl LogReader {
         let ranges: RangeSet =
             list_ranges(start..end).into_iter().filter(|range| find_window(*range).is_none()).chain([range]).collect();
         let (segments, read_ranges) = (steps().flat_map(iter_references).collect(), ranges.clone());
-        let (sources, relay) = (self.sources.clone(), self.relay.clone());
+        let (sources, relay, step_bytes) = (self.sources.clone(), self.relay.clone(), step.byte_count);
         let parts = self.context.environment().spawn(async move {
             match is_live {
-                true => relay.read_parts(segments, &read_ranges).await,
+                true => relay.read_parts(segments, step_bytes, &read_ranges).await,
                 false => sources.read_parts(segments, &read_ranges, ReadClass::CatchUp).await,
             }
         });
@@ -182,7 +182,7 @@ impl LogReader {
     async fn remove_expired_reads(self: Arc<Self>) {
         let max_age = self.context.settings().rpc_timeout;
         loop {
-            tokio::time::sleep(self.context.config.catalog.epoch_interval).await;
+            self.context.environment().sleep_until_tick(self.context.config.catalog.epoch_interval).await;
             self.windows.lock().retained.retain(|window| window.start_time.elapsed() < max_age);
             self.relay.remove_expired_shares();
         }

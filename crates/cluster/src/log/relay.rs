@@ -2,7 +2,8 @@
 //!
 //! The Z storing nodes of a zone form √Z *relay groups* of neighbours in hash order. The members of a group divide a
 //! step's sets of holders among themselves. Each reads its share for the whole group, and serves every member one
-//! merged slice. A node thus sends and serves about √Z requests per epoch, and a holder serves √Z more.
+//! merged slice. A node thus sends and serves at most about √Z requests per epoch, and a holder serves √Z more. A small step
+//! has fewer relays, since its requests cost more than its rows.
 //!
 //! Invariant: a relay asks only holders, so requests never form a cycle.
 
@@ -25,6 +26,10 @@ use crate::context::Context;
 
 /// The most shares that a relay keeps. The members of a group are at most a few steps apart.
 const MAX_CACHED_SHARE_COUNT: usize = 16;
+/// A group has one relay for every this many of its bytes of a step, which take a few milliseconds to merge.
+const BYTES_PER_RELAY: u64 = 512 << 10;
+/// And at least one for every this many sets of holders, each of which takes a request. A low feed has three writers.
+const HOLDER_SETS_PER_RELAY: usize = 3;
 
 /// Returns the rows in `ranges` of those `segments` that the recipient can obtain from their holders.
 #[derive(Clone, Serialize, Deserialize)]
@@ -46,6 +51,8 @@ struct RelayGroup {
     /// Empty if the zone is small enough to need no relays, or this node stores nothing.
     node_ids: Vec<NodeId>,
     ranges: RangeSet,
+    /// The number of groups in the zone.
+    group_count: usize,
 }
 
 impl RelayGroup {
@@ -63,7 +70,14 @@ impl RelayGroup {
         let node_ids = Vec::from_iter(indexes.map(|index| zone_ids[index]).filter(|node_id| state.is_up(*node_id)));
         let is_stored = |partition: &&Partition| partition.iter_nodes().any(|node_id| node_ids.contains(&node_id));
         let ranges = partitions.iter().filter(is_stored).map(|partition| partition.range).collect();
-        Self { version, node_ids, ranges }
+        Self { version, node_ids, ranges, group_count: zone_ids.len().isqrt() }
+    }
+
+    /// Returns the members that relay a step of `step_bytes` that has `holder_set_count` sets of holders.
+    fn list_relays(&self, step_bytes: u64, holder_set_count: usize) -> &[NodeId] {
+        let relay_count = step_bytes.div_ceil(BYTES_PER_RELAY * self.group_count as u64) as usize;
+        let relay_count = relay_count.max(holder_set_count.div_ceil(HOLDER_SETS_PER_RELAY));
+        &self.node_ids[..self.node_ids.len().min(relay_count)]
     }
 }
 
@@ -102,17 +116,25 @@ impl Relay {
         relay
     }
 
-    /// Like [`SegmentSources::read_parts`] for the `segments` of one step, but through the relay group if there is one.
-    pub async fn read_parts(self: &Arc<Self>, segments: Vec<SegmentReference>, ranges: &RangeSet) -> Vec<Part> {
+    /// Like [`SegmentSources::read_parts`] for the `segments` of one step of `step_bytes`, but through the relay group if
+    /// there is one.
+    pub async fn read_parts(
+        self: &Arc<Self>,
+        segments: Vec<SegmentReference>,
+        step_bytes: u64,
+        ranges: &RangeSet,
+    ) -> Vec<Part> {
         let group = self.get_group();
         if group.node_ids.is_empty() {
             return self.sources.read_parts(segments, ranges, ReadClass::Live).await;
         }
-        let mut shares = vec![Vec::new(); group.node_ids.len()];
-        for (index, segments) in group_by_holders(segments).enumerate() {
-            shares[index % group.node_ids.len()].extend(segments);
+        let holder_sets = Vec::from_iter(group_by_holders(segments));
+        let relay_ids = group.list_relays(step_bytes, holder_sets.len());
+        let mut shares = vec![Vec::new(); relay_ids.len()];
+        for (index, segments) in holder_sets.into_iter().enumerate() {
+            shares[index % relay_ids.len()].extend(segments);
         }
-        let shares = group.node_ids.iter().zip(shares).filter(|(_, segments)| !segments.is_empty());
+        let shares = relay_ids.iter().zip(shares).filter(|(_, segments)| !segments.is_empty());
         let reads = shares
             .map(|(relay_id, segments)| self.read_share(*relay_id, RelaySegments { segments, ranges: ranges.clone() }));
         join_all(Vec::from_iter(reads)).await.into_iter().flatten().collect()

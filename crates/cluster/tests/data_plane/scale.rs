@@ -108,6 +108,28 @@ async fn relays_spare_the_busiest_node_a_message_from_every_other() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_small_epoch_of_several_writers_needs_one_relay_in_each_group() {
+    let node_count = 48;
+    let cluster = Cluster::start(node_count, create_config()).await;
+    for _ in 0..FEED_SECONDS {
+        let ingest = async |index| {
+            retry(async || cluster.node(index).ingest(DATASET, vec![create_batch(0..10, 0)], None).await).await
+        };
+        join_all((0..3).map(ingest)).await;
+        sleep(Duration::from_secs(1)).await;
+    }
+    let has_served = |index: &usize| {
+        let traffic = cluster.node(*index).get_rpc_traffic();
+        // A relay receives each request of its three other members, and those receive one response per epoch.
+        traffic
+            .get("slices.read_segments.relay")
+            .is_some_and(|traffic| traffic.received.message_count > 2 * FEED_SECONDS)
+    };
+    // Each zone has four groups of four nodes.
+    assert_eq!((0..node_count).filter(has_served).count(), 12);
+}
+
+#[tokio::test(start_paused = true)]
 #[ignore = "a measurement that takes minutes; see journal/fleet.md"]
 async fn measure_peak_loads() {
     for node_count in [30, 300, 999, 3000] {
