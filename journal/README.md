@@ -106,6 +106,7 @@ Entries describe the code as it was when they were written. [ARCHITECTURE.md](..
 - [Rehearsing a production day](production-day.md)
 - [Where the time goes: 0.5.0 on 300 machines](full-size-0.5.0.md)
 - [What a busy node spends beside its scans](night-and-overload.md)
+- [What a node spends outside its scans](node-overhead.md)
 - [Shares that stay in memory](stable-shares.md)
 - [The baseline commit](baseline.md)
 - [Checking a benchmark's answers](benchmark-checks.md)

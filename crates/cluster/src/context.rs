@@ -159,6 +159,11 @@ impl Context {
         tokio::time::sleep(self.environment().add_jitter(self.settings().retry_interval)).await;
     }
 
+    /// Sleeps until the next round of the periodic local checks, which run once per [`Settings::retry_interval`].
+    pub async fn sleep_until_next_check(&self) {
+        self.environment().sleep_until_tick(self.settings().retry_interval).await;
+    }
+
     /// Calls `node_id`. Fails before `timeout` if the catalog declares the node down.
     pub async fn call<T, R>(&self, node_id: NodeId, request: &R, timeout: Duration) -> Result<T>
     where

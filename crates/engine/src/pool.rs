@@ -154,7 +154,8 @@ impl Pool {
             self.wake_threads(new_limit - std::mem::replace(&mut limit, new_limit));
         }
         loop {
-            match panic_receiver.recv_timeout(STALL_CHECK_INTERVAL) {
+            let delay = self.shared.queue.lock().get_min_time_until_stall();
+            match panic_receiver.recv_timeout(delay.max(STALL_CHECK_INTERVAL)) {
                 Err(RecvTimeoutError::Timeout) => self.run_starved_tasks(&weak_job),
                 outcome => return outcome.map_or(Ok(()), Err),
             }
@@ -287,10 +288,14 @@ impl Queue {
         Some(self.take_job_task(index))
     }
 
+    fn get_min_time_until_stall(&self) -> Duration {
+        let task_ages = self.task_start_times.iter().map(|time| time.map_or(Duration::ZERO, |time| time.elapsed()));
+        STALLED_TASK_AGE.saturating_sub(task_ages.min().unwrap_or_default())
+    }
+
     /// Returns the index of `job` if the pool is stalled, none of its tasks runs, and it is short so far or cancelled.
     fn find_starved_job(&self, job: &Weak<Job>) -> Option<usize> {
-        let is_stalled =
-            self.task_start_times.iter().all(|time| time.is_some_and(|time| time.elapsed() >= STALLED_TASK_AGE));
+        let is_stalled = self.get_min_time_until_stall().is_zero();
         self.jobs.iter().position(|QueuedJob { job: other, .. }| {
             is_stalled
                 && Arc::as_ptr(other) == job.as_ptr()

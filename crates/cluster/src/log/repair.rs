@@ -11,6 +11,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
+use imbl::OrdMap;
+use imbl::ordmap::DiffItem;
 use tokio::time::Instant;
 use userseq_catalog::{CatalogState, Lifecycle, REPLICA_COUNT, Segment, SegmentId, SetSegmentHolders};
 use userseq_model::Result;
@@ -25,8 +27,41 @@ use crate::slices::{FileKey, ReadFile, SliceFiles, WriteFile};
 const CONCURRENT_COPY_COUNT: usize = 8;
 /// The most segments whose holders one catalog command changes.
 const MAX_SEGMENTS_PER_ROUND: usize = 512;
-/// A round reads every segment, so a longer log is checked less often, at the same share of a core.
+/// A round reads every segment of this node, so a longer log is checked less often, at the same share of a core.
 const CHECKED_SEGMENTS_PER_INTERVAL: usize = 4096;
+
+/// The segments that name one node as a holder. Most nodes of a large cluster hold none of the thousands in the log, so
+/// it reads only those that have changed.
+struct HeldSegments {
+    node_id: NodeId,
+    /// As of the last update.
+    all_segments: OrdMap<SegmentId, Arc<Segment>>,
+    own_segments: BTreeMap<SegmentId, Arc<Segment>>,
+}
+
+impl HeldSegments {
+    fn new(node_id: NodeId) -> Self {
+        Self { node_id, all_segments: OrdMap::new(), own_segments: BTreeMap::new() }
+    }
+
+    /// Returns those of `segments` that the node holds.
+    fn update(&mut self, segments: &OrdMap<SegmentId, Arc<Segment>>) -> &BTreeMap<SegmentId, Arc<Segment>> {
+        for change in self.all_segments.diff(segments) {
+            match change {
+                DiffItem::Add(id, segment) | DiffItem::Update { new: (id, segment), .. }
+                    if segment.holders.contains(&self.node_id) =>
+                {
+                    self.own_segments.insert(*id, segment.clone())
+                }
+                DiffItem::Add(id, _) | DiffItem::Update { new: (id, _), .. } | DiffItem::Remove(id, _) => {
+                    self.own_segments.remove(id)
+                }
+            };
+        }
+        self.all_segments = segments.clone();
+        &self.own_segments
+    }
+}
 
 struct Repairer {
     context: Arc<Context>,
@@ -38,28 +73,31 @@ struct Repairer {
 pub(crate) async fn repair_segments(context: Arc<Context>, files: Arc<SliceFiles>, throttle: Arc<Throttle>) {
     context.catalog.wait_until_ready().await;
     let repairer = Repairer { context, files, throttle };
-    let mut degraded_since = BTreeMap::new();
+    let (mut degraded_since, mut held) = (BTreeMap::new(), HeldSegments::new(repairer.context.node_id()));
     while repairer.context.check_in_service().is_ok() {
-        repairer.restore_own_copies().await;
+        repairer.restore_own_copies(&mut held).await;
         let state = repairer.context.catalog.get_state();
-        let segments = repairer.find_due_segments(&state, &mut degraded_since);
+        let segments = repairer.find_due_segments(&state, held.update(&state.segments), &mut degraded_since);
         if !repairer.add_holders(&state, segments).await {
-            let interval_count = 1 + state.segments.len() / CHECKED_SEGMENTS_PER_INTERVAL;
+            let interval_count = 1 + held.own_segments.len() / CHECKED_SEGMENTS_PER_INTERVAL;
             drop(state);
             for _ in 0..interval_count {
-                repairer.context.sleep_before_retry().await;
+                repairer.context.sleep_until_next_check().await;
             }
         }
     }
 }
 
 impl Repairer {
-    async fn restore_own_copies(&self) {
-        let (state, own_id) = (self.context.catalog.get_state(), self.context.node_id());
-        let is_missing =
-            |segment: &&Arc<Segment>| segment.holders.contains(&own_id) && !self.files.contains(FileKey(segment.id));
-        let copies: Vec<_> =
-            state.segments.values().filter(is_missing).map(|segment| self.restore_own_copy(&state, segment)).collect();
+    async fn restore_own_copies(&self, held: &mut HeldSegments) {
+        let state = self.context.catalog.get_state();
+        let is_missing = |segment: &&Arc<Segment>| !self.files.contains(FileKey(segment.id));
+        let copies: Vec<_> = held
+            .update(&state.segments)
+            .values()
+            .filter(is_missing)
+            .map(|segment| self.restore_own_copy(&state, segment))
+            .collect();
         let results: Vec<Result<()>> = stream::iter(copies).buffer_unordered(CONCURRENT_COPY_COUNT).collect().await;
         if let Some(error) = results.into_iter().find_map(Result::err) {
             tracing::debug!("a segment is missing on this holder: {error}");
@@ -86,6 +124,7 @@ impl Repairer {
     fn find_due_segments(
         &self,
         state: &CatalogState,
+        own_segments: &BTreeMap<SegmentId, Arc<Segment>>,
         degraded_since: &mut BTreeMap<SegmentId, Instant>,
     ) -> Vec<Arc<Segment>> {
         let expected_count = state.members.values().filter(|member| member.accepts_data()).take(REPLICA_COUNT).count();
@@ -94,7 +133,7 @@ impl Repairer {
         };
         let previous_times = std::mem::take(degraded_since);
         let mut due_segments = Vec::new();
-        for segment in state.segments.values().filter(|segment| segment.holders.contains(&self.context.node_id())) {
+        for segment in own_segments.values() {
             let repairing_holder = segment.holders.iter().find(|holder| state.is_up(**holder));
             if repairing_holder != Some(&self.context.node_id()) {
                 continue;
@@ -157,4 +196,35 @@ impl Repairer {
 fn list_live_holders(state: &CatalogState, segment: &Segment) -> Vec<NodeId> {
     let accepts_data = |node_id: &NodeId| state.members.get(node_id).is_some_and(|member| member.accepts_data());
     segment.holders.iter().copied().filter(accepts_data).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use userseq_catalog::LeaseId;
+
+    use super::*;
+
+    #[test]
+    fn the_held_segments_follow_commits_repairs_and_truncation() {
+        let (node_id, mut segments) = (NodeId(1), OrdMap::new());
+        let mut held = HeldSegments::new(node_id);
+        let create_id = |index: u64| SegmentId { lease_id: LeaseId(index % 3), number: index };
+        for index in 0..5_000_u64 {
+            // The second id is an older segment, whose holder changes.
+            for (id, holder) in
+                [(create_id(index), index % 2), (create_id(index - index * 7 % 500 % (index + 1)), index % 5)]
+            {
+                let (holders, batches) = (vec![NodeId(holder)], Vec::new());
+                segments
+                    .insert(id, Arc::new(Segment { id, holders, byte_count: 0, batches, has_ordered_batches: true }));
+            }
+            if index % 700 == 0 {
+                (0..index.saturating_sub(600)).for_each(|old_index| _ = segments.remove(&create_id(old_index)));
+            }
+            if index % 13 == 0 {
+                let expected = segments.values().filter(|segment| segment.holders == [node_id]);
+                assert!(held.update(&segments).values().eq(expected), "after segment {index}");
+            }
+        }
+    }
 }

@@ -34,7 +34,7 @@ const BUSY_CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The output of a scan is kept for a later round for one to two such periods.
 const OUTPUT_IDLE_PERIOD: Duration = Duration::from_secs(10);
-const LOAD_REPORT_INTERVAL: Duration = Duration::from_millis(200);
+const LOAD_REPORT_INTERVAL: Duration = Duration::from_millis(250);
 
 type Sources = Arc<[(Snapshot, HashRange)]>;
 
@@ -327,7 +327,7 @@ impl Scanner {
 
 async fn report_load(environment: Environment) {
     loop {
-        tokio::time::sleep(LOAD_REPORT_INTERVAL).await;
+        environment.sleep_until_tick(LOAD_REPORT_INTERVAL).await;
         let usage = userseq_engine::take_scan_thread_usage();
         environment.record_scans(usage.service_time, usage.disk_time);
     }

@@ -18,7 +18,8 @@ const EPOCHS_PER_CHECK: u32 = 4;
 /// `idle_record_request`.
 pub(super) async fn request_early_flushes(replicas: Arc<Replicas>, idle_record_request: Arc<Notify>) {
     loop {
-        tokio::time::sleep(EPOCHS_PER_CHECK * replicas.context.config.catalog.epoch_interval).await;
+        let period = EPOCHS_PER_CHECK * replicas.context.config.catalog.epoch_interval;
+        replicas.context.environment().sleep_until_tick(period).await;
         let sequences = list_awaited_sequences(&replicas.context.catalog.get_state());
         if sequences.is_empty() {
             continue;

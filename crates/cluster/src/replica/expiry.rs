@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
 use userseq_catalog::DatasetId;
 use userseq_model::{DeletionFilter, HashRange, Result};
 use userseq_runtime::{JobPriority, NodeId, Request};
@@ -16,6 +15,7 @@ use userseq_storage::StorageError;
 
 use super::Replicas;
 use super::state::OpenStore;
+use super::store_queue::StoreQueue;
 use crate::context::{Context, wait_for};
 use crate::multicast::{Multicast, register_relay};
 
@@ -45,16 +45,16 @@ impl Multicast for PrepareDeletion {
 pub(super) struct ExpiryPreparer {
     context: Arc<Context>,
     replicas: Arc<Replicas>,
-    permits: Semaphore,
+    queue: StoreQueue,
 }
 
 impl ExpiryPreparer {
     pub fn start(replicas: &Arc<Replicas>) -> Arc<Self> {
-        let context = &replicas.context;
+        let (context, job_limit) = (&replicas.context, replicas.context.config.get_job_limit());
         let preparer = Arc::new(Self {
             context: context.clone(),
             replicas: replicas.clone(),
-            permits: Semaphore::new(context.config.get_job_limit()),
+            queue: StoreQueue::new(job_limit, job_limit),
         });
         context.register(&preparer, Self::serve_expiry_preparation);
         register_relay::<PrepareDeletion>(context);
@@ -85,7 +85,7 @@ impl ExpiryPreparer {
     }
 
     async fn prepare_deletion(&self, store: &Arc<OpenStore>, filter: Arc<DeletionFilter>) -> Result<(), StorageError> {
-        let _permit = self.permits.acquire().await;
+        let _permit = self.queue.acquire_permits(self.replicas.is_scanned(store.key())).await;
         store.run_job_at(&self.context, JobPriority::Low, move |store| store.prepare_deletion(&filter)).await
     }
 }

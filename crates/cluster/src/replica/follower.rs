@@ -6,7 +6,6 @@ use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use tokio::sync::Semaphore;
 use userseq_catalog::{CatalogState, Commit, Dataset, DatasetId, Deletion, LoadId, Replacement, Sequence};
 use userseq_model::{DeletionFilter, HashRange, Result};
 use userseq_runtime::JobPriority;
@@ -15,6 +14,7 @@ use userseq_storage::{MergeInput, PreparedLoad, StorageError};
 use super::Replicas;
 use super::maintenance::Maintenance;
 use super::state::{Interruption, OpenStore, Replica, ReplicaKey};
+use super::store_queue::StoreQueue;
 use crate::NodeConfig;
 use crate::context::{Context, wait_for};
 use crate::log::{LiveStep, LogCursor, LogReader, Step, get_dataset_id, plan_step};
@@ -51,7 +51,8 @@ pub(super) struct Follower {
     replicas: Arc<Replicas>,
     log_reader: Arc<LogReader>,
     maintenance: Arc<Maintenance>,
-    permits: Semaphore,
+    /// A deletion that was not prepared takes seconds in each store, so unscanned ones leave room for the others.
+    queue: StoreQueue,
     /// The snapshot that was published when the node started.
     initial_sequence: OnceLock<Sequence>,
 }
@@ -64,7 +65,7 @@ impl Follower {
             replicas: replicas.clone(),
             log_reader,
             maintenance,
-            permits: Semaphore::new(2 * context.config.get_job_limit()),
+            queue: StoreQueue::new(2 * context.config.get_job_limit(), context.config.get_job_limit()),
             initial_sequence: OnceLock::new(),
         }
     }
@@ -144,7 +145,8 @@ impl Follower {
                 Ok(())
             })
         };
-        let permit = self.permits.acquire().await;
+        // Live commits are short, and may use all permits.
+        let permit = self.queue.acquire_permits(true).await;
         store.run_job_at(&self.context, JobPriority::Replication, apply).await?;
         drop(permit);
         self.replicas.notify_change();
@@ -218,7 +220,7 @@ impl Follower {
             store.add_replaced_range(&mut load, base_sequence, &range)?;
             store.apply_unless_frozen(epoch, || store.apply_load(sequence, load))
         };
-        let _permit = self.permits.acquire().await;
+        let _permit = self.queue.acquire_permits(self.replicas.is_scanned(store.key())).await;
         store.run_job(&self.context, apply).await?;
         self.replicas.notify_change();
         Ok(())
@@ -250,7 +252,7 @@ impl Follower {
                 Ok(())
             })
         };
-        let _permit = self.permits.acquire().await;
+        let _permit = self.queue.acquire_permits(self.replicas.is_scanned(store.key())).await;
         store.run_job(&self.context, apply).await?;
         self.replicas.notify_change();
         Ok(())

@@ -124,7 +124,7 @@ impl Maintenance {
     pub async fn limit_memory(&self, store: &Arc<OpenStore>) -> Result<(), StorageError> {
         let store_count = self.replicas.totals.lock().unflushed_store_count.max(1) as u64;
         let byte_limit = self.context.config.get_unflushed_byte_limit() / store_count;
-        let memory_bytes = store.statistics().memory_bytes;
+        let memory_bytes = store.count_memory_bytes();
         if memory_bytes > 2 * byte_limit {
             self.flush_store(store).await?;
         } else if memory_bytes > byte_limit {
@@ -136,7 +136,7 @@ impl Maintenance {
     /// Gives `store` a share of the node's memory for cached layers, in proportion to its events.
     fn update_cache_limit(&self, store: &OpenStore) {
         let node_event_count = self.replicas.totals.lock().event_count;
-        let share = store.statistics().event_count as f64 / node_event_count.max(1) as f64;
+        let share = store.estimate_event_count() as f64 / node_event_count.max(1) as f64;
         store.set_cache_byte_limit((self.context.config.get_cached_byte_limit() as f64 * share.min(1.0)) as usize);
     }
 
@@ -156,19 +156,27 @@ impl Maintenance {
     /// Merges flushed layers. Without room to rewrite the store, it waits for the next flush.
     async fn merge_on_disk(&self, store: &Arc<OpenStore>) -> Result<Infallible, StorageError> {
         loop {
-            let permit = self.disk_merges.acquire().await;
             self.update_cache_limit(store);
-            let has_merged = match self.context.reserve_disk_space(store.statistics().disk_bytes).await {
-                Ok(_reservation) => {
-                    store.run_job_at(&self.context, JobPriority::Background, |store| store.merge_disk_layers()).await?
-                }
-                Err(_) => false,
-            };
-            drop(permit);
-            if !has_merged {
+            // A job starts a thread, and most requests find nothing to do.
+            if !(store.is_disk_merge_due() && self.run_disk_merge(store).await?) {
                 store.disk_merge_request.notified().await;
             }
         }
+    }
+
+    /// Returns whether another merge may be due.
+    async fn run_disk_merge(&self, store: &Arc<OpenStore>) -> Result<bool, StorageError> {
+        let permit = self.disk_merges.acquire().await;
+        let Ok(reservation) = self.context.reserve_disk_space(store.count_disk_bytes()).await else {
+            return Ok(false);
+        };
+        // An ordinary merge could claim those deltas. It would remove their masks within the budget, and keep the permit
+        // from the stores that scans read.
+        if self.rewriter.is_delta_merge_due(store) {
+            drop((permit, reservation));
+            return self.rewriter.merge_replaced_deltas(store).await.map(|()| true);
+        }
+        store.run_job_at(&self.context, JobPriority::Background, |store| store.merge_disk_layers()).await
     }
 
     async fn scrub_periodically(&self, store: &Arc<OpenStore>) -> Result<Infallible, StorageError> {
@@ -218,7 +226,7 @@ impl Maintenance {
 /// Releases, in all stores, the snapshots that no query may read any more, and requests the work that is due.
 pub(super) async fn release_snapshots(replicas: Arc<Replicas>) {
     loop {
-        tokio::time::sleep(replicas.context.config.catalog.epoch_interval).await;
+        replicas.context.environment().sleep_until_tick(replicas.context.config.catalog.epoch_interval).await;
         replicas.pins.lock().remove_expired_pins();
         let (table, state) = (replicas.get_table(), replicas.context.catalog.get_state());
         let stores = table.replicas.values().filter_map(|replica| replica.get_store());

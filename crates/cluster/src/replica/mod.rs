@@ -28,6 +28,7 @@ mod recovery;
 mod report;
 mod stale;
 mod state;
+mod store_queue;
 mod supervisor;
 mod swap;
 mod warm_up;
@@ -92,6 +93,8 @@ pub(crate) enum Refusal {
 struct Table {
     /// Has version 0 until the stores on disk are open.
     placement: Arc<Placement>,
+    /// The partitions of `placement` that this node stores.
+    stored_ranges: Vec<HashRange>,
     replicas: BTreeMap<ReplicaKey, Arc<Replica>>,
 }
 
@@ -277,6 +280,12 @@ impl Replicas {
         let recorded_pins = dataset_ids.into_iter().flat_map(|id| state.iter_pins(id));
         let pinned_sequences = pinned_sequences.chain(recorded_pins.map(|(_, sequence)| sequence));
         pinned_sequences.chain(state.iter_replacement_bases(dataset_id)).fold(state.get_snapshot_floor(), Sequence::min)
+    }
+
+    /// Returns whether this node's share has users of `key`, or may have since it has scanned none lately.
+    fn is_scanned(&self, key: ReplicaKey) -> bool {
+        let share = self.warm_up_requests.get_share(key.dataset_id);
+        share.is_none_or(|ranges| ranges.iter().any(|range| range.intersect(key.range).is_some()))
     }
 
     fn get_table(&self) -> Arc<Table> {

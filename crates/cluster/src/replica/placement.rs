@@ -10,6 +10,7 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use tokio::time::Instant;
 use userseq_catalog::{CatalogState, Sequence};
+use userseq_model::HashRange;
 use userseq_runtime::Task;
 use userseq_storage::{StorageError, Store};
 
@@ -50,7 +51,12 @@ impl Reconciler {
             (state.placement.version, state.datasets.len(), state.datasets.values().map(|dataset| dataset.id).max())
         };
         let (mut tasks, mut boot_stores) = (Tasks::new(), self.directories.open_stores(&self.context).await?);
-        let mut removal_time = Instant::now();
+        let get_removal_time = |store_count: usize| {
+            let interval_count = 2 + (store_count / LISTED_DIRECTORIES_PER_INTERVAL) as u32;
+            self.context.environment().get_next_tick(interval_count * self.context.settings().retry_interval)
+        };
+        // A change does not postpone it, or frequent ones would keep unused directories forever.
+        let mut removal_time = get_removal_time(boot_stores.len());
         loop {
             let state = self.context.catalog.get_state();
             self.reconcile(&state, &mut tasks, std::mem::take(&mut boot_stores)).await?;
@@ -58,14 +64,11 @@ impl Reconciler {
             drop(state);
             loop {
                 let change = self.context.wait_for(|state| (get_key(&state) != reconciled_key).then_some(()));
-                let interval_count = 2 + (tasks.len() / LISTED_DIRECTORIES_PER_INTERVAL) as u32;
-                // A change does not restart the interval, or frequent ones would keep unused directories forever.
-                let deadline = removal_time + interval_count * self.context.settings().retry_interval;
-                if Instant::now() < deadline && tokio::time::timeout_at(deadline, change).await.is_ok() {
+                if Instant::now() < removal_time && tokio::time::timeout_at(removal_time, change).await.is_ok() {
                     break;
                 }
                 self.directories.remove_unused(&self.replicas).await?;
-                removal_time = Instant::now();
+                removal_time = get_removal_time(tasks.len());
             }
         }
     }
@@ -77,7 +80,10 @@ impl Reconciler {
         tasks: &mut Tasks,
         mut sources: Vec<Arc<OpenStore>>,
     ) -> Result<(), StorageError> {
-        let assigned_keys = self.list_assigned_keys(state);
+        let partitions = state.placement.partitions.iter();
+        let partitions = partitions.filter(|partition| partition.is_stored_on(self.context.node_id()));
+        let stored_ranges = Vec::from_iter(partitions.map(|partition| partition.range));
+        let assigned_keys = Self::list_assigned_keys(state, &stored_ranges);
         let mut replicas = self.replicas.get_table().replicas.clone();
         let released: Vec<_> = replicas.extract_if(.., |key, _| !assigned_keys.contains_key(key)).collect();
         let mut stale_stores = Vec::new();
@@ -110,7 +116,7 @@ impl Reconciler {
         });
         let new_replicas = try_join_all(creations.collect::<Vec<_>>()).await?;
         replicas.extend(new_replicas.iter().map(|replica| (replica.key, replica.clone())));
-        *self.replicas.table.lock() = Arc::new(Table { placement: state.placement.clone(), replicas });
+        *self.replicas.table.lock() = Arc::new(Table { placement: state.placement.clone(), stored_ranges, replicas });
         for replica in new_replicas {
             tasks.insert(
                 replica.key,
@@ -122,10 +128,8 @@ impl Reconciler {
     }
 
     /// Returns the replicas that this node should have, each with its dataset's creation sequence.
-    fn list_assigned_keys(&self, state: &CatalogState) -> BTreeMap<ReplicaKey, Sequence> {
-        let partitions = state.placement.partitions.iter();
-        let ranges = partitions.filter(|partition| partition.is_stored_on(self.context.node_id()));
-        let keys = ranges.map(|partition| partition.range).flat_map(|range| {
+    fn list_assigned_keys(state: &CatalogState, stored_ranges: &[HashRange]) -> BTreeMap<ReplicaKey, Sequence> {
+        let keys = stored_ranges.iter().flat_map(|&range| {
             let datasets = state.datasets.values();
             datasets.map(move |dataset| (ReplicaKey { dataset_id: dataset.id, range }, dataset.created_sequence))
         });

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
 use userseq_catalog::{CatalogState, Commit, Dataset, Load, LoadId, LoadStatus, Replacement, Sequence};
 use userseq_model::{Error, ErrorCode, HashRange, IdentityRules, Result};
 use userseq_runtime::{JobPriority, NodeId, Request};
@@ -17,6 +16,7 @@ use userseq_storage::{PreparedLoad, StorageError};
 use super::Replicas;
 use super::purge::get_deleted_sequence;
 use super::state::{Interruption, OpenStore, Preparation, PreparationSummary, Replica};
+use super::store_queue::StoreQueue;
 use crate::context::{Context, wait_for};
 use crate::error::ClusterError;
 use crate::load::{FetchError, Selection, StagedLoads};
@@ -54,17 +54,17 @@ pub(super) struct LoadPreparer {
     context: Arc<Context>,
     replicas: Arc<Replicas>,
     staged: Arc<StagedLoads>,
-    permits: Semaphore,
+    queue: StoreQueue,
 }
 
 impl LoadPreparer {
     pub fn start(replicas: &Arc<Replicas>, staged: Arc<StagedLoads>) -> Arc<Self> {
-        let context = &replicas.context;
+        let (context, job_limit) = (&replicas.context, replicas.context.config.get_job_limit());
         let preparer = Arc::new(Self {
             context: context.clone(),
             replicas: replicas.clone(),
             staged,
-            permits: Semaphore::new(context.config.get_job_limit()),
+            queue: StoreQueue::new(job_limit, job_limit),
         });
         context.register(&preparer, Self::serve_load_poll);
         register_relay::<PollLoad>(context);
@@ -122,7 +122,7 @@ impl LoadPreparer {
         let earlier_sequence = find_last_unapplied_sequence(&state, store, load);
         let required_sequence = PreparationSummary::find_required_sequence(&state, store.applied_sequence(), load);
         drop(state);
-        let permit = self.permits.acquire().await;
+        let permit = self.queue.acquire_permits(self.replicas.is_scanned(store.key())).await;
         loop {
             let (selection, reservation) = match self.select_rows(store, load).await {
                 Ok((selection, reservation)) => (Arc::new(selection), reservation),

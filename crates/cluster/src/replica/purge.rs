@@ -108,7 +108,7 @@ pub(super) async fn reserve_rewrite_space(
 pub(super) fn get_purge_delay(replicas: &Replicas, store: &OpenStore) -> Duration {
     let table = replicas.get_table();
     let stores = table.iter_replicas(store.key().dataset_id, HashRange::FULL).filter_map(|replica| replica.get_store());
-    let event_count: u64 = stores.map(|store| store.statistics().event_count).sum();
+    let event_count: u64 = stores.map(|store| store.estimate_event_count()).sum();
     let delay = Duration::from_secs(event_count / replicas.context.settings().purge_events_per_second.max(1));
     delay.min(DELETION_RETENTION / 2)
 }

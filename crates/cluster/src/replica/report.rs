@@ -9,7 +9,6 @@ use std::time::Duration;
 use tokio::time::Instant;
 use userseq_catalog::{CatalogState, Dataset, Progress, RangeProgress};
 use userseq_model::{HashRange, Result};
-use userseq_storage::StoreStatistics;
 
 use super::Replicas;
 use super::state::Replica;
@@ -48,12 +47,13 @@ pub(super) async fn report_progress(replicas: Arc<Replicas>) {
         replicas.context.set_unflushed_bytes(totals.unflushed_bytes);
         *replicas.totals.lock() = totals;
         let store_count = replicas.get_table().replicas.len() as u32;
-        tokio::time::sleep(MIN_REPORT_INTERVAL.max(REPORT_INTERVAL_PER_STORE * store_count)).await;
+        let next_report_time = Instant::now() + MIN_REPORT_INTERVAL.max(REPORT_INTERVAL_PER_STORE * store_count);
         tokio::select! {
             biased;
             () = replica_change => {}
             () = catalog_change => {}
         }
+        tokio::time::sleep_until(next_report_time).await;
     }
 }
 
@@ -64,10 +64,8 @@ pub(crate) async fn serve_progress(replicas: Arc<Replicas>, _: ReadProgress) -> 
 fn describe_progress(replicas: &Replicas, available_bytes: u64) -> (Progress, StoreTotals) {
     let (table, state, mut totals) =
         (replicas.get_table(), replicas.context.catalog.get_state(), StoreTotals::default());
-    let partitions = table.placement.partitions.iter();
-    let partitions = partitions.filter(|partition| partition.is_stored_on(replicas.context.node_id()));
-    let mut ranges = Vec::from_iter(partitions.map(|partition| RangeProgress {
-        range: partition.range,
+    let mut ranges = Vec::from_iter(table.stored_ranges.iter().map(|&range| RangeProgress {
+        range,
         applied_sequence: state.closed_sequence,
         durable_sequence: state.closed_sequence,
         event_count: 0,
@@ -96,9 +94,9 @@ fn add_replica(
     let (mut applied_sequence, mut durable_sequence) = (dataset.created_sequence, dataset.created_sequence);
     match replica.and_then(Replica::get_store).filter(|store| store.has_history(state)) {
         Some(store) => {
-            let StoreStatistics { event_count, disk_bytes, memory_bytes, .. } = store.statistics();
+            let (event_count, memory_bytes) = (store.estimate_event_count(), store.count_memory_bytes());
             progress.event_count += event_count;
-            progress.byte_count += disk_bytes + memory_bytes;
+            progress.byte_count += store.count_disk_bytes() + memory_bytes;
             totals.event_count += event_count;
             totals.unflushed_bytes += memory_bytes;
             totals.unflushed_store_count += usize::from(memory_bytes > 0);

@@ -106,7 +106,7 @@ impl Rewriter {
                 biased;
                 () = change => {}
                 () = store.swap_request.notified() => {}
-                () = self.context.sleep_before_retry(), if start_times.is_some() => {}
+                () = self.context.sleep_until_next_check(), if start_times.is_some() => {}
             }
         }
     }
@@ -122,9 +122,14 @@ impl Rewriter {
             || (is_retained_before(Sequence::MAX) && has_second_copy())
     }
 
+    /// Returns whether [`Self::merge_replaced_deltas`] has work to do.
+    pub fn is_delta_merge_due(&self, store: &OpenStore) -> bool {
+        store.has_replaced_deltas() && !self.is_blocked(&self.context.catalog.get_state(), store)
+    }
+
     /// With a time to live, the next expiry rewrites a base without windows within a day, so a load requests no swap.
-    async fn merge_replaced_deltas(&self, store: &Arc<OpenStore>) -> Result<(), StorageError> {
-        if !store.has_replaced_deltas() || self.is_blocked(&self.context.catalog.get_state(), store) {
+    pub async fn merge_replaced_deltas(&self, store: &Arc<OpenStore>) -> Result<(), StorageError> {
+        if !self.is_delta_merge_due(store) {
             return Ok(());
         }
         // The masks make each scan half as costly again. A busy node would then leave this merge too little to end that.
@@ -134,8 +139,11 @@ impl Rewriter {
             tokio::time::sleep(get_purge_delay(&self.replicas, store) / UNSCANNED_DELAY_DIVISOR).await;
         }
         let _permit = self.disk_merges.acquire().await;
+        if !self.is_delta_merge_due(store) {
+            return Ok(());
+        }
         let priority = if is_in_share() == Some(true) { JobPriority::Unbudgeted } else { JobPriority::Background };
-        let Ok(_reservation) = self.context.reserve_disk_space(store.statistics().disk_bytes).await else {
+        let Ok(_reservation) = self.context.reserve_disk_space(store.count_disk_bytes()).await else {
             return Ok(());
         };
         let dataset = self.context.catalog.get_state().get_dataset_by_id(dataset_id).ok().cloned();

@@ -176,7 +176,7 @@ impl SliceFiles {
     async fn collect_garbage(self: Arc<Self>) {
         self.context.catalog.wait_until_ready().await;
         loop {
-            self.context.sleep_before_retry().await;
+            self.context.sleep_until_next_check().await;
             let (unused_files, garbage) = self.remove_garbage_from_index();
             if unused_files.is_empty() && garbage.is_empty() {
                 continue;

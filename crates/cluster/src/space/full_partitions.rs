@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 use userseq_catalog::{CatalogState, Partition, REPLICA_COUNT};
 use userseq_model::{Error, Result};
 use userseq_runtime::{NodeId, Request, frame};
@@ -155,7 +155,7 @@ impl Context {
     /// Rewrites the file, which has `stored_errors`, whenever the set of full nodes changes. A failure only delays that.
     async fn store_shortages(&self, mut stored_errors: BTreeMap<NodeId, Error>) {
         loop {
-            sleep(CHECK_INTERVAL).await;
+            self.environment().sleep_until_tick(CHECK_INTERVAL).await;
             let errors = self.space.shortages.list_errors();
             if errors.keys().ne(stored_errors.keys()) && self.check_in_service().is_ok() {
                 let (disk, bytes) = (self.disk.clone(), frame::encode(&errors));
@@ -170,7 +170,7 @@ impl Context {
     async fn report_shortages(&self) {
         let mut last_shortage_time: Option<Instant> = None;
         loop {
-            sleep(CHECK_INTERVAL).await;
+            self.environment().sleep_until_tick(CHECK_INTERVAL).await;
             self.space.shortages.remove_expired_reports(&self.catalog.get_state());
             let shortage = self.check_last_reading().err();
             let is_due = match last_shortage_time {

@@ -289,3 +289,22 @@ async fn a_replica_that_cannot_copy_a_finished_part_is_under_replicated_and_avai
     cluster.network.unblock_links();
     cluster.wait_until_healthy().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_ordinary_merge_takes_the_deltas_that_a_load_has_replaced() {
+    let mut config = create_config();
+    // Stores outside the share merge those deltas after 42 s, and no swap begins for seven minutes.
+    config.settings.purge_events_per_second = 1;
+    let mut cluster = Cluster::start(3, config).await;
+    cluster.load(0, 0..8000).await;
+    retry(async || cluster.node(0).query(DATASET, r#"{"type": "count"}"#).await).await;
+    cluster.ingest(0, 8000..8400).await;
+    cluster.wait_until_log_is_truncated().await;
+    cluster.load(0, 8000..8200).await;
+    tokio::time::sleep(Duration::from_secs(100)).await;
+    for store in (0..3).flat_map(|index| cluster.node(index).list_store_statistics()) {
+        // Only the merge of replaced deltas requests the swap.
+        assert!(store.layer_count == 2 && store.has_pending_swap, "{store:?}");
+    }
+    cluster.check_events().await;
+}

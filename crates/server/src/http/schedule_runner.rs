@@ -75,7 +75,7 @@ pub(crate) async fn run_schedules(api: Arc<Api>) {
             }
         }
         tokio::select! {
-            () = tokio::time::sleep(POLL_INTERVAL) => {}
+            () = api.environment.sleep_until_tick(POLL_INTERVAL) => {}
             Some((key, owner, is_finished)) = attempts.next() => {
                 busy_owners.remove(&owner);
                 if !is_finished {

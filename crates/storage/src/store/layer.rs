@@ -160,7 +160,8 @@ impl Layer {
 
     /// Estimates the number of hidden rows that the layer's files hold.
     pub fn estimate_hidden_rows(&self) -> usize {
-        self.list_durable_layers().iter().flat_map(|layer| &layer.runs).map(|run| run.estimate_rows().1).sum()
+        let runs = self.list_durable_layers().iter().flat_map(|layer| &layer.runs);
+        runs.filter(|run| run.masks.count_hidden_rows() > 0).map(|run| run.estimate_rows().1).sum()
     }
 
     /// Estimates the bytes that the visible rows take in the layer's files.

@@ -273,6 +273,13 @@ impl Store {
         choose_memory_merge(&self.state.lock(), &self.options).is_some()
     }
 
+    /// Like [`Self::is_memory_merge_due`], for [`Self::merge_disk_layers`].
+    pub fn is_disk_merge_due(&self) -> bool {
+        let mut state = self.state.lock();
+        charge_scans(&mut state, &self.options);
+        choose_disk_merge(&state, &self.options).is_some()
+    }
+
     /// Runs one merge of similarly sized unflushed layers, if one is due, and returns whether one was. It is short.
     pub fn merge_memory_layers(&self) -> Result<bool> {
         self.merge_chosen_layers(choose_memory_merge)

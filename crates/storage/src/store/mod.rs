@@ -218,24 +218,41 @@ impl Store {
         Ok(Snapshot::new(sequence, self.hash_range, runs))
     }
 
-    /// Returns the store's size.
-    pub fn statistics(&self) -> StoreStatistics {
+    /// Returns [`StoreStatistics::event_count`].
+    pub fn estimate_event_count(&self) -> u64 {
+        self.state.lock().iter_current_layers().map(|layer| layer.estimate_visible_rows() as u64).sum()
+    }
+
+    /// Returns [`StoreStatistics::memory_bytes`].
+    pub fn count_memory_bytes(&self) -> u64 {
         let state = self.state.lock();
-        let count_bytes = |is_in_memory: bool| {
-            let runs = state.layers.iter().flat_map(Layer::list_durable_layers).flat_map(|layer| &layer.runs);
-            runs.filter(|run| run.file.is_none() == is_in_memory).map(|run| run.run.byte_count() as u64).sum()
-        };
+        let runs = state.layers.iter().filter(|layer| !layer.is_cached()).flat_map(|layer| &layer.runs);
+        runs.filter(|run| run.file.is_none()).map(|run| run.run.byte_count() as u64).sum()
+    }
+
+    /// Returns [`StoreStatistics::disk_bytes`].
+    pub fn count_disk_bytes(&self) -> u64 {
+        let state = self.state.lock();
+        let runs = state.layers.iter().flat_map(Layer::list_durable_layers).flat_map(|layer| &layer.runs);
+        runs.filter(|run| run.file.is_some()).map(|run| run.run.byte_count() as u64).sum()
+    }
+
+    /// Returns the store's size. It visits each of up to hundreds of files several times, so do not call it in every epoch.
+    pub fn statistics(&self) -> StoreStatistics {
+        let (event_count, memory_bytes, disk_bytes) =
+            (self.estimate_event_count(), self.count_memory_bytes(), self.count_disk_bytes());
+        let state = self.state.lock();
         let iter_open_rows = || state.iter_open_layers().map(|layer| layer.estimate_visible_rows() as u64);
         let sealed_layer_count = BTreeSet::from_iter(state.iter_sealed_layers().map(|(window, _)| window)).len();
         StoreStatistics {
-            event_count: state.iter_current_layers().map(|layer| layer.estimate_visible_rows() as u64).sum(),
+            event_count,
             delta_event_count: iter_open_rows().sum::<u64>() - iter_open_rows().max().unwrap_or(0),
             run_count: state.iter_current_layers().map(|layer| layer.runs.len()).sum(),
             layer_count: state.iter_open_layers().count() + sealed_layer_count,
             sealed_layer_count,
             has_pending_swap: policy::has_pending_swap(&state),
-            memory_bytes: count_bytes(true),
-            disk_bytes: count_bytes(false),
+            memory_bytes,
+            disk_bytes,
             visible_bytes: state.iter_current_layers().map(Layer::estimate_visible_bytes).sum(),
             written_bytes: self.directory.written_bytes.load(Ordering::Relaxed),
         }

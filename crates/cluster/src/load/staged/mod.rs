@@ -211,7 +211,7 @@ impl StagedLoads {
         self.context.catalog.wait_until_ready().await;
         let mut last_use_time = Instant::now();
         loop {
-            self.context.sleep_before_retry().await;
+            self.context.sleep_until_next_check().await;
             let load_ids = Vec::from_iter(self.files_by_load.lock().keys().copied());
             for load_id in load_ids {
                 if let Err(error) = self.maintain_load(load_id).await {

@@ -19,6 +19,8 @@ async fn a_pin_between_a_deletion_and_its_rewrite_ends_after_a_day() {
     (config.settings.scrub_interval, config.settings.purge_events_per_second) = (HOUR, 1);
     let mut cluster = Cluster::start(1, config).await;
     cluster.ingest(0, 0..2000).await;
+    // A flush after the erasure might never write the erased events, and the pin would then retain none.
+    cluster.wait_until_log_is_truncated().await;
     let node = cluster.node(0).clone();
     let sequence = node.delete_events(DATASET, DeletionFilter::Users(["7".to_owned()].into()), None).await.unwrap();
     wait_until("the erasure is visible", async || cluster.get_state().published.sequence >= sequence).await;
