@@ -139,8 +139,8 @@ impl Scan<'_> {
     }
 
     fn create_output(&self, rows: Arc<GroupRows>) -> GroupOutput {
-        let last_kept_hash = self.control.lock_tail().last_kept_hash;
-        let has_all_users = self.plan.has_all_users() && last_kept_hash.is_none();
-        GroupOutput::new(self.request.create_group_search(), rows, has_all_users, last_kept_hash)
+        let released_ranges = self.control.lock_tail().released_ranges.clone();
+        let has_all_users = self.plan.has_all_users() && released_ranges.is_empty();
+        GroupOutput::new(self.request.create_group_search(), rows, has_all_users, released_ranges)
     }
 }

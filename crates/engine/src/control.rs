@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 use rustix::time::{ClockId, clock_gettime};
 use userseq_model::{Error, ErrorCode, HashRange};
-use userseq_storage::{Snapshot, StorageError};
+use userseq_storage::{Run, RunReader, Snapshot, StorageError};
 
 use crate::ScanOrder;
 use crate::memory::{MemoryPool, Reservation, describe_exceeded_budget};
@@ -72,6 +72,7 @@ struct State {
     cpu_nanos: AtomicU64,
     is_cancelled: AtomicBool,
     is_sequential: AtomicBool,
+    is_foreign: AtomicBool,
     order: OnceLock<ScanOrder>,
     pool_usage: Mutex<PoolUsage>,
     tail: Mutex<Tail>,
@@ -100,6 +101,7 @@ impl ScanControl {
             cpu_nanos,
             is_cancelled,
             is_sequential: false.into(),
+            is_foreign: false.into(),
             order,
             pool_usage,
             tail,
@@ -122,6 +124,16 @@ impl ScanControl {
 
     pub(crate) fn is_sequential(&self) -> bool {
         self.0.is_sequential.load(Ordering::Relaxed)
+    }
+
+    /// Marks a scan of users that another replica usually scans. Its columns displace none that are in use.
+    pub fn with_foreign_users(self, is_foreign: bool) -> Self {
+        self.0.is_foreign.store(is_foreign, Ordering::Relaxed);
+        self
+    }
+
+    pub(crate) fn open_reader(&self, run: &Arc<Run>) -> RunReader {
+        if self.0.is_foreign.load(Ordering::Relaxed) { run.open_speculative_reader() } else { run.open_reader() }
     }
 
     /// Returns what [`Self::with_order`] has set, or the first position.
@@ -153,16 +165,19 @@ impl ScanControl {
         self.0.is_cancelled.store(true, Ordering::Relaxed);
     }
 
-    /// Makes the scan skip its last units. `choose_count` returns how many at most, and the lowest hash at which they
-    /// may start. Returns the hashes that the scan no longer covers, if any.
-    pub fn shorten(&self, choose_count: impl FnOnce(ScanProgress) -> (usize, u64)) -> Option<HashRange> {
-        self.lock_tail().release_units(choose_count)
+    /// Makes the scan skip units in `accepted_ranges` that it has not reached. `choose_width` returns about how many
+    /// hashes. Returns the hashes that the scan no longer covers, which may include some that it never had.
+    pub fn shorten(
+        &self,
+        accepted_ranges: &[HashRange],
+        choose_width: impl FnOnce(ScanProgress) -> u128,
+    ) -> Vec<HashRange> {
+        self.lock_tail().release_units(accepted_ranges, choose_width)
     }
 
     /// Returns the parts of the `inputs` of a finished scan that its result covers.
     pub fn list_kept_inputs(&self, inputs: &[(Snapshot, HashRange)]) -> Vec<(Snapshot, HashRange)> {
-        let kept_range = self.lock_tail().get_kept_range();
-        inputs.iter().filter_map(|(snapshot, range)| Some((snapshot.clone(), range.intersect(kept_range)?))).collect()
+        intersect_inputs(inputs, &self.lock_tail().list_kept_ranges(&[HashRange::FULL]))
     }
 
     pub(crate) fn lock_tail(&self) -> MutexGuard<'_, Tail> {
@@ -235,6 +250,14 @@ impl ScanControl {
         self.0.cpu_nanos.fetch_add(read_clock().saturating_sub(start).as_nanos() as u64, Ordering::Relaxed);
         result
     }
+}
+
+/// Returns the parts of `inputs` in the disjoint, ascending `ranges`.
+pub fn intersect_inputs(inputs: &[(Snapshot, HashRange)], ranges: &[HashRange]) -> Vec<(Snapshot, HashRange)> {
+    let parts = inputs.iter().flat_map(|(snapshot, input_range)| {
+        ranges.iter().filter_map(move |range| Some((snapshot, input_range.intersect(*range)?)))
+    });
+    parts.map(|(snapshot, range)| (snapshot.clone(), range)).collect()
 }
 
 /// Returns the heap size of a vector, for [`ScanControl::charge_memory`].

@@ -32,7 +32,7 @@ mod tasks;
 mod top_groups;
 mod warnings;
 
-pub use control::{PoolUsage, ProjectionState, ScanControl, ScanError};
+pub use control::{PoolUsage, ProjectionState, ScanControl, ScanError, intersect_inputs};
 pub use derived::{LookupTable, TableRows};
 pub use engine::Engine;
 pub use memory::{Evictor, MemoryPool, Reservation};

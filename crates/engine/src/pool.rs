@@ -270,9 +270,10 @@ impl Job {
     }
 }
 
-/// The tasks of a cancelled scan go first: they return at once, and it holds its memory until they have.
+/// The tasks of a cancelled scan go first: they return at once, and it holds its memory until they have. So do those of a
+/// scan whose other units were taken over.
 pub(crate) fn get_scan_priority(control: &ScanControl, now: Instant) -> Duration {
-    if control.is_cancelled() {
+    if control.is_cancelled() || control.lock_tail().is_drained() {
         return Duration::ZERO;
     }
     let service_time = control.get_pool_usage().service_time;

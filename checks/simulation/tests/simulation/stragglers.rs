@@ -50,7 +50,6 @@ const RECOVERY_SECONDS: u64 = 20;
 const MAX_RECOVERED_FACTOR: u32 = 2;
 
 #[test]
-#[ignore = "fails: slow machines multiply the p99 by 5 to 7, since their shares follow their speed too late"]
 fn slow_machines_fail_no_query_and_add_little_latency() {
     check_seeds(SEEDS, async |simulation| check_slow_machines(simulation, MACHINE_COUNT).await);
 }

@@ -323,7 +323,7 @@ async fn run_voter(
         RunningVoter::start(context, environment, (id, generation), (log.clone(), machine), min_log_id).await?,
     );
     context.voter.update(|local| local.running = Some(voter.clone()));
-    environment.spawn(enable_elections(context.clone(), voter.clone(), log, new_lineage));
+    environment.spawn(enable_elections(context.clone(), voter.clone(), log.clone(), new_lineage));
     environment.spawn(super::redaction::purge_redacted_entries(context.clone(), voter.clone()));
     tokio::select! {
         biased;
@@ -331,6 +331,7 @@ async fn run_voter(
             "another process has started with a copy of this data directory; if it still runs, stop one of the two",
         )),
         error = leader::lead_when_elected(context, &voter) => Err(error),
+        error = log.wait_for_failure() => Err(error),
     }
 }
 

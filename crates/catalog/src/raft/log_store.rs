@@ -15,7 +15,7 @@ use std::time::Duration;
 use openraft::storage::{IOFlushed, LogState, RaftLogStorage};
 use openraft::{EntryPayload, RaftLogReader};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, SetOnce, oneshot};
 use tokio::time::Instant;
 use userseq_disk::{Disk, DiskFile};
 use userseq_runtime::{Environment, JobPriority};
@@ -31,6 +31,7 @@ type Callback = Box<dyn FnOnce(io::Result<()>) + Send>;
 pub(super) struct LogStore {
     state: Arc<Mutex<State>>,
     has_work: Arc<Notify>,
+    failure: Arc<SetOnce<io::Error>>,
 }
 
 #[derive(Default)]
@@ -76,12 +77,16 @@ struct Work {
     record: Option<(RestartRecord, Lineage)>,
 }
 
+fn copy_error(error: &io::Error) -> io::Error {
+    io::Error::new(error.kind(), error.to_string())
+}
+
 impl LogStore {
     pub async fn open(environment: &Environment, disk: Arc<dyn Disk>) -> io::Result<Self> {
         let job_disk = disk.clone();
         let content = environment.run_blocking(move || log_file::read(&*job_disk)).await?;
         let state = State { durably_purged: content.last_purged, content, ..State::default() };
-        let store = Self { state: Arc::new(Mutex::new(state)), has_work: Arc::default() };
+        let store = Self { state: Arc::new(Mutex::new(state)), has_work: Arc::default(), failure: Arc::default() };
         environment.spawn(store.clone().run_writer(environment.clone(), disk));
         Ok(store)
     }
@@ -161,6 +166,11 @@ impl LogStore {
         receiver.await.map_err(io::Error::other)?
     }
 
+    /// Returns the error of the first write that has failed, also of one that nothing awaits.
+    pub async fn wait_for_failure(&self) -> io::Error {
+        copy_error(self.failure.wait().await)
+    }
+
     fn submit(&self, operations: Vec<Operation>, callback: Callback) {
         let mut state = self.state.lock();
         for operation in operations {
@@ -204,10 +214,11 @@ impl LogStore {
                 let mut state = self.state.lock();
                 (state.durably_purged, state.appended_bytes) = (last_purged, files.appended_bytes);
             }
+            if let Err(error) = &open_files {
+                _ = self.failure.set(copy_error(error));
+            }
             for callback in callbacks {
-                callback(
-                    open_files.as_ref().map(drop).map_err(|error| io::Error::new(error.kind(), error.to_string())),
-                );
+                callback(open_files.as_ref().map(drop).map_err(copy_error));
             }
         }
     }
@@ -262,7 +273,7 @@ impl RaftLogStorage<Types> for LogStore {
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         // That the candidate of the saved vote has won need not be durable, since it changes no later vote. The entries of
-        // that leader are written after it, and report a failure.
+        // that leader are written after it.
         if self.get_vote().is_some_and(|saved| saved.leader_id == vote.leader_id && !saved.committed) {
             self.submit(vec![Operation::SaveVote(*vote)], Box::new(drop));
             return Ok(());
@@ -290,7 +301,7 @@ impl RaftLogStorage<Types> for LogStore {
     }
 
     async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
-        // The checkpoint is durable, so a crash only brings back redundant entries. The next append reports a failure.
+        // The checkpoint is durable, so a crash only brings back redundant entries.
         self.submit(vec![Operation::Purge(log_id)], Box::new(drop));
         Ok(())
     }

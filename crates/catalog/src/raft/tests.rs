@@ -3,6 +3,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::impls::leader_id_adv::LeaderId;
+use openraft::storage::RaftLogStorage;
 use openraft::testing::log::{StoreBuilder, Suite};
 use openraft::{AsyncRuntime, EntryPayload, StorageError};
 use userseq_disk::{Disk, MemoryDisk};
@@ -165,4 +166,14 @@ fn a_checkpoint_replaces_a_shorter_log_of_any_term() {
     for last_log_id in [applied, create_log_id(6), create_later_term_id(6)] {
         assert!(!is_log_outdated(Some(last_log_id), applied), "{last_log_id:?}");
     }
+}
+
+#[tokio::test]
+async fn the_failure_of_a_write_that_nothing_awaits_is_reported() {
+    let disk = create_disk();
+    let mut log = open_log(&disk).await;
+    log.write(create_append(1)).await.unwrap();
+    disk.set_capacity(Some(disk.used_bytes()));
+    log.purge(create_log_id(1)).await.unwrap();
+    assert_eq!(log.wait_for_failure().await.kind(), ErrorKind::StorageFull);
 }

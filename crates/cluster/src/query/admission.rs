@@ -18,12 +18,11 @@ use userseq_runtime::{NodeId, Peer, Request};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::admission_queue::{AdmissionQueue, TICKET_LIFETIME};
-use super::balancer::{Assignment, Balancer};
+use super::balancer::{Assignment, Balancer, ScanReport};
 use super::costs::QueryProfile;
 use super::health::HealthMonitor;
-use super::plan::Rank;
+use super::plan::{Rank, Share};
 use super::protocol::Cost;
-use super::speeds::SpeedSample;
 use super::ticket::{Owner, QueryOrder, Ticket};
 use super::usage::{Usage, UsageLog};
 use crate::context::Context;
@@ -80,7 +79,7 @@ enum Update {
     Renew(Ticket),
     /// With the cost of the query, if it has completed.
     Release(Ticket, Option<f64>),
-    AddSample(SpeedSample),
+    AddReport(ScanReport),
     /// Whether the node is still warming up after a restart.
     SetCold(NodeId, bool),
 }
@@ -152,9 +151,9 @@ impl Admission {
     }
 
     /// Lets the shares of later queries follow the speeds that the first round of a query has shown.
-    pub fn report_scans(&self, cost: &Cost) {
-        if let Some(sample) = SpeedSample::new(&cost.scans, &cost.bypassed_nodes) {
-            self.send_update(self.list_queue_nodes().first(), Update::AddSample(sample));
+    pub fn report_scans(&self, shares: &[Share], cost: &Cost) {
+        if let Some(report) = ScanReport::new(shares, cost) {
+            self.send_update(self.list_queue_nodes().first(), Update::AddReport(report));
         }
     }
 
@@ -210,7 +209,7 @@ impl Admission {
         match update {
             Update::Renew(ticket) => self.get_queue(ticket).lock().renew_ticket(ticket),
             Update::Release(ticket, cost_seconds) => self.get_queue(ticket).lock().release_ticket(ticket, cost_seconds),
-            Update::AddSample(sample) => self.balancer.add_sample(&sample),
+            Update::AddReport(report) => self.balancer.add_report(report),
             Update::SetCold(node_id, is_cold) => self.balancer.set_cold(node_id, is_cold),
         }
     }

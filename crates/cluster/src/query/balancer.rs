@@ -4,7 +4,7 @@
 //! so the whole cluster uses the same ones. All of this is soft state: a share that is out of date fails over.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -14,19 +14,18 @@ use userseq_catalog::{CatalogState, Placement, Position, REPLICA_COUNT};
 use userseq_model::HashRange;
 use userseq_runtime::NodeId;
 
-use super::plan::{Rank, Share, assign_whole_partitions, divide_all_users};
+use super::plan::{Division, Rank, Share, add_margins, assign_whole_partitions, reassign_moved_ranges};
+use super::protocol::Cost;
 use super::speeds::{SpeedSample, SpeedTable};
 
-/// The shortest time after which changed speeds lead to new shares.
-const REFRESH_INTERVAL: Duration = Duration::from_millis(300);
-/// It grows with the age of the speeds, up to this much per member. In a large cluster some speed has always changed,
-/// which moves every share to users that are not cached.
-const MAX_REFRESH_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(150);
-const SPEED_AGE_DIVISOR: u32 = 2;
+/// The shortest time between two changes of the shares, which bounds the work of the admitting node.
+const REFRESH_INTERVAL: Duration = Duration::from_millis(200);
+/// After this long without a query, a change of the cluster starts from the nominal shares.
+const DIVISION_LIFETIME: Duration = Duration::from_secs(60);
 /// A node that has not repeated its report for this long no longer counts as warming up.
 const WARM_UP_REPORT_LIFETIME: Duration = Duration::from_secs(3);
-/// A predicted share is widened by this fraction at each end.
-const PREDICTION_MARGIN_DIVISOR: u128 = 2;
+/// The margins of a predicted share, as a fraction of each segment.
+const PREDICTED_MARGIN: f64 = 0.25;
 /// The voters together scan less by this fraction of the cluster's work, since the catalog's load grows with the cluster
 /// and comes in bursts, which a mean speed does not show.
 const VOTER_RELIEF_FRACTION: f64 = 0.02;
@@ -35,7 +34,7 @@ const MIN_VOTER_SPEED_FACTOR: f64 = 0.25;
 /// The shares of all users.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Assignment {
-    pub placement_version: u64,
+    placement_version: u64,
     member_version: u64,
     voter_position: Position,
     /// Empty while the cluster has no placement.
@@ -43,8 +42,7 @@ pub(super) struct Assignment {
 }
 
 impl Assignment {
-    fn new(state: &CatalogState, shares: Result<Vec<Share>, HashRange>) -> Arc<Self> {
-        let shares = shares.expect("no replica is excluded");
+    fn new(state: &CatalogState, shares: Vec<Share>) -> Arc<Self> {
         Arc::new(Self {
             placement_version: state.placement.version,
             member_version: state.member_version,
@@ -53,23 +51,54 @@ impl Assignment {
         })
     }
 
+    /// Returns the shares, with other nodes for the users that a newer placement in `state` has moved away. All other
+    /// users stay where they are cached.
+    pub fn list_current_shares(&self, state: &CatalogState) -> Vec<Share> {
+        match self.placement_version < state.placement.version {
+            true => reassign_moved_ranges(&state.placement, &self.shares, |node_id| get_rank(state, node_id)),
+            false => self.shares.clone(),
+        }
+    }
+
     fn is_current(&self, state: &CatalogState) -> bool {
         (self.placement_version, self.member_version) == (state.placement.version, state.member_version)
             && self.voter_position == state.voters.position
     }
 }
 
+/// What the first round of a query has shown of the nodes.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ScanReport {
+    speeds: Option<SpeedSample>,
+    warm_ranges: Vec<(NodeId, Vec<HashRange>)>,
+}
+
+impl ScanReport {
+    /// Returns `None` if the scans of `shares` have shown nothing.
+    pub fn new(shares: &[Share], cost: &Cost) -> Option<Self> {
+        let is_own = |share: &&Share| !share.has_heavy_user && !share.is_temporary;
+        let scanned_shares = cost.scans.iter().map(|scan| &scan.share);
+        let scanning_ids = BTreeSet::from_iter(scanned_shares.filter(is_own).map(|share| share.node_id));
+        let node_ids = shares.iter().filter(is_own).map(|share| share.node_id);
+        let speeds = SpeedSample::new(&cost.scans, &Vec::from_iter(node_ids.filter(|id| !scanning_ids.contains(id))));
+        let warm_ranges = cost.scans.iter().filter_map(|scan| Some((scan.share.node_id, scan.warm_ranges.clone()?)));
+        Some(Self { speeds, warm_ranges: warm_ranges.collect() })
+            .filter(|report| report.speeds.is_some() || !report.warm_ranges.is_empty())
+    }
+}
+
 struct DividedAssignment {
     assignment: Arc<Assignment>,
-    speed_version: u64,
+    division: Division,
     cold_ids: BTreeSet<NodeId>,
-    creation_time: Instant,
+    refresh_time: Instant,
 }
 
 #[derive(Default)]
 pub(super) struct Balancer {
     speeds: Mutex<SpeedTable>,
-    first_sample_time: OnceLock<Instant>,
+    /// What each node has last reported as cached, and whether the shares have yet to learn of it.
+    warm_ranges: Mutex<BTreeMap<NodeId, (Vec<HashRange>, bool)>>,
     /// The nodes that are warming up after a restart, and when they last said so.
     cold_nodes: Mutex<BTreeMap<NodeId, Instant>>,
     divided: Mutex<Option<DividedAssignment>>,
@@ -78,9 +107,19 @@ pub(super) struct Balancer {
 }
 
 impl Balancer {
-    pub fn add_sample(&self, sample: &SpeedSample) {
-        self.first_sample_time.get_or_init(Instant::now);
-        self.speeds.lock().add_sample(sample);
+    pub fn add_report(&self, ScanReport { speeds, warm_ranges }: ScanReport) {
+        speeds.inspect(|sample| self.speeds.lock().add_sample(sample));
+        self.warm_ranges.lock().extend(warm_ranges.into_iter().map(|(node_id, ranges)| (node_id, (ranges, true))));
+    }
+
+    /// Tells `division` of the cached ranges that have changed, or if it `is_new` of all.
+    fn pass_warm_ranges(&self, state: &CatalogState, division: &mut Division, is_new: bool) {
+        let mut warm_ranges = self.warm_ranges.lock();
+        warm_ranges.retain(|node_id, _| state.members.contains_key(node_id));
+        division.set_warm_ranges(|node_id| {
+            warm_ranges.get(&node_id).filter(|(_, has_changed)| is_new || *has_changed).map(|(ranges, _)| &ranges[..])
+        });
+        warm_ranges.values_mut().for_each(|(_, has_changed)| *has_changed = false);
     }
 
     pub fn set_cold(&self, node_id: NodeId, is_cold: bool) {
@@ -98,31 +137,40 @@ impl Balancer {
     pub fn get_divided_shares(&self, state: &CatalogState) -> Arc<Assignment> {
         let (mut divided, mut speeds) = (self.divided.lock(), self.speeds.lock());
         let cold_ids = self.list_cold_nodes();
-        let speed_age = self.first_sample_time.get().map_or(Duration::ZERO, Instant::elapsed);
-        let max_interval = MAX_REFRESH_INTERVAL_PER_MEMBER * state.members.len() as u32;
-        let refresh_interval = REFRESH_INTERVAL.max(max_interval.min(speed_age / SPEED_AGE_DIVISOR));
-        if let Some(previous) = &*divided
-            && previous.assignment.is_current(state)
-            && previous.cold_ids == cold_ids
-            && (previous.speed_version == speeds.version || previous.creation_time.elapsed() < refresh_interval)
-        {
-            return Arc::clone(&previous.assignment);
-        }
-        speeds.retain_nodes(|node_id| state.members.contains_key(&node_id));
         let voter_ids = state.voters.list_node_ids();
         let relief = VOTER_RELIEF_FRACTION * state.members.len() as f64 / voter_ids.len() as f64;
         let voter_factor = MIN_VOTER_SPEED_FACTOR.max(1.0 - relief);
         let get_nominal_speed = |node_id| if voter_ids.contains(&node_id) { voter_factor } else { 1.0 };
         let get_speed = |node_id| speeds.get_speed(node_id) * get_nominal_speed(node_id);
+        if let Some(previous) = &mut *divided
+            && previous.assignment.is_current(state)
+            && previous.cold_ids == cold_ids
+        {
+            let elapsed = previous.refresh_time.elapsed();
+            if elapsed >= REFRESH_INTERVAL {
+                previous.refresh_time = Instant::now();
+                self.pass_warm_ranges(state, &mut previous.division, false);
+                if previous.division.move_cells(elapsed.as_secs_f64(), get_speed) {
+                    previous.assignment = Assignment::new(state, previous.division.list_shares());
+                }
+            }
+            return Arc::clone(&previous.assignment);
+        }
         let idle_ids = choose_idle_nodes(&state.placement, &cold_ids);
         let get_rank = |node_id| match get_rank(state, node_id) {
             Rank::Healthy if idle_ids.contains(&node_id) => Rank::Degraded,
             rank => rank,
         };
-        let assignment =
-            Assignment::new(state, divide_all_users(&state.placement, get_rank, get_nominal_speed, get_speed));
-        let (speed_version, creation_time) = (speeds.version, Instant::now());
-        Arc::clone(&divided.insert(DividedAssignment { assignment, speed_version, cold_ids, creation_time }).assignment)
+        // Shares that no recent query has used are not cached, unlike the nominal ones of a node that has warmed up.
+        let previous = divided.as_ref().filter(|previous| previous.refresh_time.elapsed() < DIVISION_LIFETIME);
+        let seconds = previous.map_or(0.0, |previous| previous.refresh_time.elapsed().as_secs_f64());
+        let previous = previous.map(|previous| &previous.division);
+        let mut division = Division::new(&state.placement, previous, get_rank, get_nominal_speed, get_speed);
+        self.pass_warm_ranges(state, &mut division, true);
+        division.move_cells(seconds, get_speed);
+        speeds.retain_nodes(|node_id| state.members.contains_key(&node_id));
+        let (assignment, refresh_time) = (Assignment::new(state, division.list_shares()), Instant::now());
+        Arc::clone(&divided.insert(DividedAssignment { assignment, division, cold_ids, refresh_time }).assignment)
     }
 
     /// Returns shares for one replica of each partition.
@@ -133,7 +181,7 @@ impl Balancer {
             let get_zone = |node_id| state.members.get(&node_id).map(|member| &member.zone);
             let shares =
                 assign_whole_partitions(&state.placement, rotation, |node_id| get_rank(state, node_id), get_zone);
-            Assignment::new(state, shares)
+            Assignment::new(state, shares.expect("no replica is excluded"))
         });
         Arc::clone(assignment)
     }
@@ -160,11 +208,7 @@ pub(crate) fn predict_share(state: &CatalogState, node_id: NodeId) -> Vec<HashRa
 
 /// Like [`predict_share`], with a margin for when the speeds differ.
 pub(crate) fn predict_scanned_ranges(state: &CatalogState, node_id: NodeId) -> Vec<HashRange> {
-    let widen_range = |range: HashRange| {
-        let margin = (range.width() / PREDICTION_MARGIN_DIVISOR) as u64;
-        HashRange::new(range.first.saturating_sub(margin), range.last.saturating_add(margin))
-    };
-    predict_share(state, node_id).into_iter().map(widen_range).collect()
+    add_margins(&state.placement, node_id, &predict_share(state, node_id), PREDICTED_MARGIN)
 }
 
 fn get_rank(state: &CatalogState, node_id: NodeId) -> Rank {

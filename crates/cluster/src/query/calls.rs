@@ -68,14 +68,11 @@ impl Tree {
             let reason = self.wait_until_failed(&call.peer, &node_error, FAILOVER_SILENCE).await;
             // The silence counts while the call is rerouted, so that the waits of nested failovers do not add up.
             let abandonment = pin!(self.wait_until_failed(&call.peer, &node_error, ABANDON_SILENCE));
-            let mut aggregate =
-                match select(pin!(self.reroute_call(round, call, exclusions, reason)), abandonment).await {
-                    Either::Left((Err(error), abandonment)) => abandonment.map(|_| Err(error)).await,
-                    Either::Left((outcome, _)) => outcome,
-                    Either::Right((_, rerouted_call)) => rerouted_call.await,
-                }?;
-            aggregate.cost.bypassed_nodes.extend((!call.is_delegation).then_some(call.peer.id));
-            Ok(aggregate)
+            match select(pin!(self.reroute_call(round, call, exclusions, reason)), abandonment).await {
+                Either::Left((Err(error), abandonment)) => abandonment.map(|_| Err(error)).await,
+                Either::Left((outcome, _)) => outcome,
+                Either::Right((_, rerouted_call)) => rerouted_call.await,
+            }
         };
         let hedge = async {
             let busy_delay = BUSY_HEDGE_DELAY.mul_f64(1.0 - self.context.environment().get_transfer_share());
@@ -123,11 +120,10 @@ impl Tree {
         }
         let round = Round { priority: Priority::Hedge, ..round.clone() };
         let reason = Error::new(ErrorCode::Timeout, "the node is slow");
-        let mut aggregate = self.reroute_call(&round, call, exclusions, reason).await.ok()?;
+        let aggregate = self.reroute_call(&round, call, exclusions, reason).await.ok()?;
         // A delegate is as slow as the slowest node below it, and a heavy user needs all of its replicas.
         if !call.is_delegation && !call.has_heavy_user() {
             self.health.record_slow_call(&call.peer);
-            aggregate.cost.bypassed_nodes.push(call.peer.id);
         }
         Some(aggregate)
     }

@@ -214,11 +214,11 @@ impl Executor {
             depth: 0,
         };
         let assignment = match grant.assignment.clone() {
-            Some(assignment) if assignment.placement_version >= state.placement.version => assignment,
+            Some(assignment) if !assignment.shares.is_empty() => assignment,
             Some(_) => self.admission.balancer.get_divided_shares(&state),
             None => self.admission.balancer.get_undivided_shares(&state, round.rotation),
         };
-        (round, assignment.shares.clone(), rotation_counter)
+        (round, assignment.list_current_shares(&state), rotation_counter)
     }
 
     async fn run_rounds(&self, pinned: &PinnedQuery, grant: Grant) -> Result<Answer> {
@@ -234,7 +234,7 @@ impl Executor {
                 shards => gather_shards(&self.tree, &round, &request, &shares, shards).await?,
             };
             if round.priority == Priority::FirstRound {
-                self.admission.report_scans(&cost);
+                self.admission.report_scans(&shares, &cost);
                 // These nodes have kept the outputs of exactly these ranges.
                 shares = cost.scans.iter().map(|scan| scan.share.clone()).collect();
             }

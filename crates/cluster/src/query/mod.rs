@@ -55,7 +55,7 @@ pub(crate) use self::balancer::{predict_scanned_ranges, predict_share};
 use self::budget::MemoryBudget;
 use self::executor::{Executor, PinnedQuery, get_snapshot};
 pub(crate) use self::health::HealthMonitor;
-pub(crate) use self::plan::{intersect_ranges, list_preferred_ranges, list_segment_ranges, subtract_ranges};
+pub(crate) use self::plan::add_margins;
 use self::retention::SnapshotRetainer;
 use self::scanner::Scanner;
 use self::sharing::{JoinScope, SharedExecutions};

@@ -1,15 +1,16 @@
 //! Turns [shares](super::plan) into calls, by what this node knows of the catalog and of the health of its peers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use userseq_catalog::{CatalogState, DatasetId, REPLICA_COUNT};
-use userseq_model::{Error, ErrorCode, HashRange, Result};
+use userseq_model::{Error, ErrorCode, HashRange, Result, coalesce_ranges};
 use userseq_runtime::{NodeId, Peer};
 
 use super::health::HealthMonitor;
-use super::plan::{FAN_OUT, Rank, Share, coalesce_ranges, cut_subtrees, divide_ranges, list_delegates};
+use super::plan::{FAN_OUT, Rank, Share, cut_subtrees, divide_ranges, list_delegates};
 use super::protocol::{DatasetSize, Round};
 use super::scan_slots::Priority;
 use crate::context::Context;
@@ -79,11 +80,18 @@ impl Planner {
         calls.map_err(|range| describe_exhaustion(range, exclusions))
     }
 
-    /// Returns the other healthy replicas of any part of `share`.
+    /// Returns the other healthy replicas of any part of `share`, those that store the most of it first.
     pub fn list_helpers(&self, share: &Share, exclusions: &Exclusions) -> Vec<Peer> {
         let view = View { state: self.context.catalog.get_state(), health: &self.health, exclusions };
-        let partitions = share.ranges.iter().flat_map(|range| view.state.placement.find_partitions(*range));
-        let node_ids = BTreeSet::from_iter(partitions.flat_map(|partition| partition.replicas.iter().copied()));
+        let mut widths = BTreeMap::<NodeId, u128>::new();
+        for range in &share.ranges {
+            for partition in view.state.placement.find_partitions(*range) {
+                let width = range.intersect(partition.range).map_or(0, HashRange::width);
+                partition.replicas.iter().for_each(|node_id| *widths.entry(*node_id).or_default() += width);
+            }
+        }
+        let mut node_ids = Vec::from_iter(widths.keys().copied());
+        node_ids.sort_by_key(|node_id| Reverse(widths[node_id]));
         let is_helper = |node_id: &NodeId| *node_id != share.node_id && view.get_rank(*node_id) == Rank::Healthy;
         node_ids.into_iter().filter(is_helper).filter_map(|node_id| view.state.get_peer(node_id).cloned()).collect()
     }
@@ -121,7 +129,7 @@ impl View<'_> {
                 Rank::Degraded if round.priority == Priority::LaterRound => vec![share.clone()],
                 _ => {
                     let get_rank = |node_id| self.get_rank(node_id);
-                    let parts = divide_ranges(&self.state.placement, &share.ranges, get_rank, |_| 1.0)?.into_iter();
+                    let parts = divide_ranges(&self.state.placement, &share.ranges, get_rank)?.into_iter();
                     let is_temporary = |part: &Share| share.is_temporary || part.node_id != share.node_id;
                     parts.map(|part| Share { is_temporary: is_temporary(&part), ..part }).collect()
                 }

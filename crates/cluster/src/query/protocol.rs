@@ -8,12 +8,12 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use userseq_catalog::{DatasetId, Sequence};
 use userseq_engine::{Partial, ProgramRequest, Reservation, ScanRequest};
-use userseq_model::{CriticalPath, Error, ErrorCode, HashRange, Result};
-use userseq_runtime::{Encoding, NodeId, Peer, Request, frame};
+use userseq_model::{CriticalPath, Error, ErrorCode, HashRange, Result, coalesce_ranges};
+use userseq_runtime::{Encoding, Peer, Request, frame};
 use userseq_storage::Snapshot;
 
 use super::helping::Offer;
-use super::plan::{Share, coalesce_ranges};
+use super::plan::Share;
 use super::scan_slots::Priority;
 use super::ticket::QueryOrder;
 
@@ -74,7 +74,7 @@ pub(super) struct Gather {
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Task {
-    /// Scan the own replicas. The reply lacks the end of `share` if the scan was shortened.
+    /// Scan the own replicas. The reply lacks parts of `share` if the scan was shortened.
     Scan { scan_id: u64, share: Share },
     /// Call the nodes of the shares.
     Delegate(Vec<Share>),
@@ -105,13 +105,14 @@ impl Request for TakeOver {
 #[derive(Serialize, Deserialize)]
 pub(super) struct ShortenScan {
     pub scan_id: u64,
-    pub offer: Offer,
+    /// The cheapest first. The scan accepts the first for which it has users.
+    pub offers: Vec<Offer>,
 }
 
 impl Request for ShortenScan {
     const SERVICE: &'static str = "query.shorten_scan";
-    /// The hashes that the scan gave up, if any.
-    type Response = Option<HashRange>;
+    /// The hashes that the scan gave up.
+    type Response = Vec<HashRange>;
 }
 
 /// Tests whether a node responds.
@@ -143,9 +144,13 @@ impl Failure {
 #[derive(Serialize, Deserialize)]
 pub(super) struct ScanRecord {
     pub share: Share,
-    /// The wall time without the waits for the snapshot, for other scans and for a cache that is merely cold, or 0 if it
-    /// says nothing of the node's speed.
+    /// The time on the scan threads, without the reads for a cache that is merely cold, or 0 if it says nothing of the
+    /// node's speed.
     pub busy_seconds: f64,
+    /// The waits for the snapshot and for other scans.
+    pub wait_seconds: f64,
+    /// The users that the node has cached. It reports them every few seconds.
+    pub warm_ranges: Option<Vec<HashRange>>,
 }
 
 /// What it took to compute an aggregate.
@@ -153,8 +158,6 @@ pub(super) struct ScanRecord {
 pub(super) struct Cost {
     pub cpu_seconds: f64,
     pub scans: Vec<ScanRecord>,
-    /// The nodes whose scans lost to a hedge, a failover or takeovers, and so have no record.
-    pub bypassed_nodes: Vec<NodeId>,
     pub takeover_count: u64,
     pub bytes_sent: u64,
     pub largest_reply_bytes: u64,
@@ -167,7 +170,6 @@ impl Cost {
         self.critical_path = other.critical_path;
         self.cpu_seconds += other.cpu_seconds;
         self.scans.extend(other.scans);
-        self.bypassed_nodes.extend(other.bypassed_nodes);
         self.takeover_count += other.takeover_count;
         self.bytes_sent += other.bytes_sent;
         self.largest_reply_bytes = self.largest_reply_bytes.max(other.largest_reply_bytes);

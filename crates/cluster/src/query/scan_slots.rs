@@ -36,7 +36,7 @@ pub(super) enum Priority {
     FirstRound,
     /// A later round. It runs at once, since it usually reads only what the first round left in memory.
     LaterRound,
-    /// The end of the share of a slower replica. It runs at once, since its query is late.
+    /// A part of the share of a slower replica. It runs at once, since its query is late.
     Takeover,
 }
 

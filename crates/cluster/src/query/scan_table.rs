@@ -4,10 +4,9 @@ use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
 use userseq_engine::{ProjectionState, ScanControl};
-use userseq_model::HashRange;
+use userseq_model::{HashRange, intersect_ranges, subtract_ranges};
 
 use super::helping::Offer;
-use super::plan::subtract_ranges;
 
 struct ScanState {
     kept_ranges: Vec<HashRange>,
@@ -16,11 +15,11 @@ struct ScanState {
 }
 
 impl ScanState {
-    /// Returns the part of `range` that no earlier release had. The engine knows of none before the scan started.
-    fn release_hashes(&mut self, range: HashRange) -> Option<HashRange> {
-        let released = range.intersect(HashRange::new(0, self.kept_ranges.last()?.last))?;
-        self.kept_ranges = subtract_ranges(&self.kept_ranges, &[released]);
-        Some(released)
+    /// Returns the parts of `ranges` that no earlier release had. The engine knows of none before the scan started.
+    fn release_hashes(&mut self, ranges: &[HashRange]) -> Vec<HashRange> {
+        let released_ranges = intersect_ranges(&self.kept_ranges, ranges);
+        self.kept_ranges = subtract_ranges(&self.kept_ranges, ranges);
+        released_ranges
     }
 }
 
@@ -40,24 +39,24 @@ impl ScanTable {
         ListedScan { table: self, scan_id, control: None }
     }
 
-    /// Returns the hashes that the scan gives up for `offer`, if any. `estimate_seconds` returns the time that a running
-    /// scan has taken so far, if the rest will go as fast.
+    /// Returns the hashes that the scan gives up for `offer`. `estimate_seconds` returns the time that a running scan has
+    /// taken so far, if the rest will go as fast.
     pub fn shorten_scan(
         &self,
         scan_id: u64,
         offer: &Offer,
         estimate_seconds: impl FnOnce(&ScanControl) -> Option<f64>,
-    ) -> Option<HashRange> {
+    ) -> Vec<HashRange> {
         let mut scans = self.0.lock();
-        let state = scans.get_mut(&scan_id)?;
-        let first_hash = match &state.control {
-            None => offer.find_min_hash(state.kept_ranges.last()?.last)?,
+        let Some(state) = scans.get_mut(&scan_id) else { return Vec::new() };
+        let ranges = match &state.control {
+            None => offer.choose_ranges(&state.kept_ranges),
             Some(control) => {
                 let own_seconds = estimate_seconds(control);
-                control.shorten(|progress| offer.choose_units(progress, own_seconds))?.first
+                control.shorten(&offer.ranges, |progress| offer.choose_width(progress, own_seconds))
             }
         };
-        state.release_hashes(HashRange::new(first_hash, u64::MAX))
+        state.release_hashes(&ranges)
     }
 }
 
@@ -91,7 +90,7 @@ mod tests {
     #[test]
     fn two_helpers_never_get_the_same_hash() {
         let mut state = ScanState { kept_ranges: vec![HashRange::new(100, 999)], control: None };
-        let releases = [700, 400, 400].map(|first_hash| state.release_hashes(HashRange::new(first_hash, u64::MAX)));
-        assert_eq!(releases, [Some(HashRange::new(700, 999)), Some(HashRange::new(400, 699)), None]);
+        let releases = [700, 400, 400].map(|first_hash| state.release_hashes(&[HashRange::new(first_hash, u64::MAX)]));
+        assert_eq!(releases, [vec![HashRange::new(700, 999)], vec![HashRange::new(400, 699)], vec![]]);
     }
 }

@@ -12,13 +12,14 @@ use tokio::time::Instant;
 use userseq_catalog::DatasetId;
 use userseq_engine::{
     Engine, MemoryPool, Partial, PoolUsage, ProgramRequest, ProjectionState, ScanControl, ScanError, ScanRequest,
+    intersect_inputs,
 };
-use userseq_model::{CriticalPath, Error, ErrorCode, HashRange, Schema, Sequence};
+use userseq_model::{CriticalPath, Error, ErrorCode, HashRange, Schema, Sequence, coalesce_ranges, intersect_ranges};
 use userseq_runtime::{Environment, JobPriority};
 use userseq_storage::Snapshot;
 
 use super::helping::{FinishedScan, Offer, ScanHistory};
-use super::plan::{Share, coalesce_ranges, intersect_ranges};
+use super::plan::{Share, list_stored_ranges};
 use super::protocol::{Aggregate, Cost, Failure, Round, ScanRecord, ShortenScan, Work};
 use super::scan_slots::{MAX_RUNNING_SCANS, Priority, ScanSlots, Slot};
 use super::scan_table::{ListedScan, ScanTable};
@@ -29,7 +30,8 @@ use crate::replica::Replicas;
 /// A snapshot is published once a majority has applied it, so the remaining replica is often slightly behind.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(300);
 /// A scan waits up to this much longer, as the scans of this node fill its cores. A load or an expiry then takes seconds to
-/// apply, and the other replicas would have to read the share from disk.
+/// apply, and the other replicas would have to read the share from disk. After that has been in vain, scans do not wait
+/// longer until one has found its snapshot.
 const BUSY_CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The output of a scan is kept for a later round for one to two such periods.
@@ -46,6 +48,7 @@ pub(super) struct Scanner {
     tables: Arc<TableReader>,
     scans: ScanTable,
     history: Mutex<ScanHistory>,
+    is_behind: AtomicBool,
     /// Half is divided among the scan slots. The other half goes to one scan at a time that outgrew its share.
     memory_bytes: usize,
     large_scan_slot: Arc<Semaphore>,
@@ -69,6 +72,7 @@ impl Scanner {
             slots: ScanSlots::new(),
             scans: ScanTable::default(),
             history: Mutex::default(),
+            is_behind: false.into(),
             memory_bytes,
             large_scan_slot: Arc::new(Semaphore::new(1)),
         }
@@ -82,35 +86,33 @@ impl Scanner {
         self.slots.count_running_scans()
     }
 
-    fn list_stored_ranges(&self) -> Vec<HashRange> {
-        let placement = &self.context.catalog.get_state().placement;
-        let partitions =
-            placement.partitions.iter().filter(|partition| partition.replicas.contains(&self.context.node_id()));
-        coalesce_ranges(partitions.map(|partition| partition.range).collect())
-    }
-
-    /// Returns the coalesced ranges that this node stores, and for which it has cached what it has read in `round`.
-    pub fn list_warm_ranges(&self, round: &Round) -> Vec<HashRange> {
+    /// Returns offers to take over users of `ranges` for `round`, unless this node has an earlier scan to do. It offers
+    /// users that it has not cached only while it has no scan at all, so their extra cost comes from idle time.
+    pub fn list_offers(&self, round: &Round, ranges: &[HashRange]) -> Vec<Offer> {
+        if self.slots.count_scans_until(&self.slots.get_scan_order(round.order)) > 0 {
+            return Vec::new();
+        }
         let has_projection = self.history.lock().has_projection(round.order.time);
         let cached_ranges = match has_projection {
             true => self.engine.list_projected_ranges(round.dataset_id.0),
             false => self.replicas.warm_up_requests.get_warm_ranges(round.dataset_id),
         };
-        intersect_ranges(&self.list_stored_ranges(), &cached_ranges)
+        let placement = &self.context.catalog.get_state().placement;
+        let stored_ranges = intersect_ranges(ranges, &list_stored_ranges(placement, self.context.node_id()));
+        let warm_ranges = intersect_ranges(&stored_ranges, &cached_ranges);
+        let offers_more = self.slots.count_running_scans() == 0 && warm_ranges != stored_ranges;
+        let cold_ranges = if offers_more { stored_ranges } else { Vec::new() };
+        self.history.lock().list_offers(round.order.time, warm_ranges, cold_ranges)
     }
 
-    /// Returns an offer to take over users of `warm_ranges` for `round`, unless this node has an earlier scan to do.
-    pub fn offer_help(&self, round: &Round, warm_ranges: Vec<HashRange>) -> Option<Offer> {
-        let is_free = self.slots.count_scans_until(&self.slots.get_scan_order(round.order)) == 0;
-        self.history.lock().create_offer(round.order.time, warm_ranges).filter(|_| is_free)
-    }
-
-    /// Returns the hashes that the scan has given up, if any.
-    pub fn shorten_scan(&self, ShortenScan { scan_id, offer }: &ShortenScan) -> Option<HashRange> {
-        self.scans.shorten_scan(*scan_id, offer, |control| {
+    /// Returns the hashes that the scan has given up.
+    pub fn shorten_scan(&self, ShortenScan { scan_id, offers }: &ShortenScan) -> Vec<HashRange> {
+        let estimate_seconds = |control: &ScanControl| {
             let is_oldest = self.slots.count_scans_until(control.get_order()) <= 1;
             Some(control.get_pool_usage().service_time.as_secs_f64()).filter(|seconds| is_oldest && *seconds > 0.0)
-        })
+        };
+        let mut releases = offers.iter().map(|offer| self.scans.shorten_scan(*scan_id, offer, estimate_seconds));
+        releases.find(|ranges| !ranges.is_empty()).unwrap_or_default()
     }
 
     /// Returns whether the cache is too small for the data that scans use.
@@ -150,6 +152,7 @@ impl Scanner {
             priority = ?round.priority,
             share.is_temporary,
             hash_fraction = share.sum_widths() as f64 / HashRange::FULL.width() as f64,
+            kept_fraction = sources.iter().map(|(_, range)| range.width() as f64).sum::<f64>() / share.sum_widths() as f64,
             ?projection_state,
             "scanned"
         );
@@ -158,28 +161,39 @@ impl Scanner {
             return Ok(Aggregate { partial, ranges, cost: Cost { critical_path, ..Cost::default() } });
         }
         let has_missed_cache = !usage.disk_time.is_zero();
+        // The pool does not time the scans of an engine without threads.
+        let seconds = match usage.service_time.is_zero() {
+            true => critical_path.scan_seconds,
+            false => usage.service_time.as_secs_f64(),
+        };
         // Moving a share away from a node that is merely cold would make its neighbours cold.
-        let lasting_disk_seconds = if self.has_cache_pressure() { critical_path.disk_seconds } else { 0.0 };
+        let passing_disk_seconds = if self.has_cache_pressure() { 0.0 } else { critical_path.disk_seconds };
         // The time of a program says nothing about that of an analysis.
         let is_first_round = round.priority == Priority::FirstRound && round.work.as_analysis().is_some();
         // A node would look slow for lacking the projections of a wider share, which would then move on to the next.
-        let shows_speed = is_first_round && projection_state != Some(ProjectionState::Incomplete);
-        let busy_seconds = if shows_speed { critical_path.scan_seconds + lasting_disk_seconds } else { 0.0 };
-        if is_first_round && share.is_divisible && !share.is_temporary {
-            self.replicas.warm_up_requests.record_scan(round.dataset_id, &share.ranges, has_missed_cache);
+        let shows_speed =
+            is_first_round && !share.is_temporary && projection_state != Some(ProjectionState::Incomplete);
+        let busy_seconds = if shows_speed { seconds - passing_disk_seconds } else { 0.0 };
+        let warm_ranges = (is_first_round && share.is_divisible && !share.is_temporary)
+            .then(|| self.replicas.warm_up_requests.record_scan(round.dataset_id, &share.ranges, has_missed_cache))
+            .flatten();
+        if round.priority == Priority::Takeover && has_missed_cache {
+            self.history.lock().charge_cold_takeover(seconds);
         }
         let share = Share { node_id: self.context.node_id(), ranges: Vec::clone(&ranges), ..share };
         if round.priority == Priority::FirstRound && share.is_divisible {
-            let seconds = critical_path.scan_seconds + critical_path.disk_seconds;
             self.history.lock().add_scan(FinishedScan {
                 order_time: round.order.time,
                 width: share.sum_widths(),
                 seconds,
+                disk_seconds: critical_path.disk_seconds,
+                end_time: Instant::now(),
                 has_projection: projection_state.is_some(),
             });
         }
-        let cost =
-            Cost { cpu_seconds, scans: vec![ScanRecord { share, busy_seconds }], critical_path, ..Cost::default() };
+        let wait_seconds = critical_path.snapshot_seconds + critical_path.queue_seconds;
+        let scans = vec![ScanRecord { share, busy_seconds, wait_seconds, warm_ranges }];
+        let cost = Cost { cpu_seconds, scans, critical_path, ..Cost::default() };
         Ok(Aggregate { partial, ranges, cost })
     }
 
@@ -259,11 +273,16 @@ impl Scanner {
         ranges: &[HashRange],
     ) -> Result<Vec<(Snapshot, HashRange)>, Failure> {
         let (mut sources, load) = (Vec::new(), 1.0 - self.context.environment().get_transfer_share());
-        let timeout = CATCH_UP_TIMEOUT + BUSY_CATCH_UP_TIMEOUT.mul_f64(load);
+        let busy_timeout = if self.is_behind.load(Ordering::Relaxed) { Duration::ZERO } else { BUSY_CATCH_UP_TIMEOUT };
+        let (timeout, start) = (CATCH_UP_TIMEOUT + busy_timeout.mul_f64(load), Instant::now());
         for &range in ranges {
-            let snapshots = self.replicas.get_snapshots(dataset_id, range, sequence, timeout);
-            sources.extend(snapshots.await.map_err(Failure::from_unavailable_node)?);
+            let snapshots = self.replicas.get_snapshots(dataset_id, range, sequence, timeout).await;
+            if snapshots.is_err() && start.elapsed() >= timeout {
+                self.is_behind.store(true, Ordering::Relaxed);
+            }
+            sources.extend(snapshots.map_err(Failure::from_unavailable_node)?);
         }
+        self.is_behind.store(false, Ordering::Relaxed);
         if let Some(property) = sources.iter().find_map(|(snapshot, _)| snapshot.find_widened_property(schema)) {
             let message = format!("property {:?} was widened after the query began", property.name);
             return Err(Failure::from_unavailable_node(message));
@@ -281,13 +300,11 @@ impl Scanner {
         control: ScanControl,
         slot: impl Send + 'static,
     ) -> Result<(Partial, f64, PoolUsage), ScanError> {
-        let control = control.with_order(self.slots.get_scan_order(round.order));
+        // The node that stands in for a failed one is about to get those users as its share.
+        let is_foreign = matches!(round.priority, Priority::Takeover | Priority::Hedge);
+        let control = control.with_order(self.slots.get_scan_order(round.order)).with_foreign_users(is_foreign);
         if let Some(kept_ranges) = listed.start(&control) {
-            let kept_hashes = kept_ranges.last().map(|range| HashRange::new(0, range.last));
-            *sources = sources
-                .iter()
-                .filter_map(|(snapshot, range)| Some((snapshot.clone(), range.intersect(kept_hashes?)?)))
-                .collect();
+            *sources = intersect_inputs(sources, &kept_ranges).into();
         }
         if sources.is_empty() {
             return Ok(Default::default());

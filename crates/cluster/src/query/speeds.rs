@@ -1,4 +1,4 @@
-//! Estimates the relative speed of each node from the scans of recent queries.
+//! Estimates the relative speed and the backlog of each node from the scans of recent queries.
 //!
 //! All nodes scan for the same queries, so comparing them within a query cancels its cost. A speed includes whatever
 //! else delays a scan: other roles of the node, other processes, denser data, or a cache that is too small for the share.
@@ -13,44 +13,60 @@ use super::protocol::ScanRecord;
 
 /// Shorter scans measure mostly their fixed cost, which does not shrink with a share.
 const MIN_MEDIAN_SECONDS: f64 = 0.008;
-/// An estimate reflects about this much of the median node's recent scan time. Takeovers absorb faster changes.
-const AVERAGING_SECONDS: f64 = 2.5;
-/// Shares follow the mean of the estimates over this much scan time, since moving a tenth of a share costs its new node
-/// about half a second of builds and reads, and background jobs slow a node for only a few seconds.
-const TREND_SECONDS: f64 = 30.0;
-/// That mean stays within this factor of the estimate, so that a large change moves shares at once.
-const MAX_TREND_FACTOR: f64 = 1.5;
+/// An estimate reflects about this much of the node's own recent scan time. So that of a node which has fallen behind,
+/// and scans all the time, changes fastest.
+const AVERAGING_SECONDS: f64 = 1.0;
+/// Shares follow the mean of the estimates over this much scan time, since noise should move no cached users.
+const TREND_SECONDS: f64 = 20.0;
+/// That mean stays within this factor of the estimate, so that a real change moves shares at once.
+const MAX_TREND_FACTOR: f64 = 1.4;
 /// While a node has few samples, the mean covers this fraction of them.
 const TREND_SAMPLE_FRACTION: f64 = 0.25;
-/// A new estimate starts at the median, with the weight of this much scan time.
-const PRIOR_SECONDS: f64 = 0.2;
-/// One query has at most the weight of this much scan time.
-const MAX_QUERY_SECONDS: f64 = 0.25;
-/// A sample counts as if it were within this factor of the estimate, so that one stall moves little. A node
-/// that was bypassed counts as this much slower.
-const MAX_SAMPLE_FACTOR: f64 = 3.0;
-/// Shares follow a mean only once it has changed by this factor, so that noise does not move cached data.
-const HYSTERESIS_FACTOR: f64 = 1.06;
+/// One query has at most the weight of this much scan time, so that one stall moves little.
+const MAX_QUERY_SECONDS: f64 = 0.2;
 const SPEED_LIMITS: (f64, f64) = (0.1, 10.0);
+/// The weight of the newest query in a node's backlog.
+const BACKLOG_WEIGHT: f64 = 0.3;
+/// A node gets as much less as removes its backlog in this time, plus twice the median wait. It exceeds the delay with
+/// which samples arrive, or shares would oscillate.
+const DRAIN_SECONDS: f64 = 3.0;
+const BACKLOG_FACTOR_LIMITS: (f64, f64) = (0.5, 1.1);
 
-/// The speeds that the nodes showed in one query.
+/// What the nodes showed in one query.
 #[derive(Serialize, Deserialize)]
 pub(super) struct SpeedSample {
-    median_seconds: f64,
-    /// The logarithm of each node's speed relative to the median.
-    log_speeds: Vec<(NodeId, f32)>,
+    observations: Vec<Observation>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Observation {
+    node_id: NodeId,
+    /// Relative to the median.
+    speed: f32,
+    busy_seconds: f32,
+    /// How much longer than the median the scan waited, as a fraction of the time in which that should end.
+    backlog: Option<f32>,
 }
 
 impl SpeedSample {
-    /// Returns `None` if the scans were too few or too short to tell.
+    /// Returns `None` if the scans were too few or too short to tell. A node whose share others have scanned has done nothing in the
+    /// median time.
     pub fn new(scans: &[ScanRecord], bypassed_nodes: &[NodeId]) -> Option<Self> {
         let scans = Vec::from_iter(scans.iter().filter(|scan| !scan.share.has_heavy_user && scan.busy_seconds > 0.0));
-        let get_log_speed = |scan: &ScanRecord| (scan.share.sum_widths() as f64 / scan.busy_seconds).ln();
+        let get_speed = |scan: &ScanRecord| scan.share.sum_widths() as f64 / scan.busy_seconds;
         let median_seconds = find_median(scans.iter().map(|scan| scan.busy_seconds))?;
-        let median = find_median(scans.iter().map(|scan| get_log_speed(scan)))?;
-        let log_speeds = scans.iter().map(|scan| (scan.share.node_id, (get_log_speed(scan) - median) as f32));
-        let log_speeds = log_speeds.chain(bypassed_nodes.iter().map(|node_id| (*node_id, f32::NEG_INFINITY))).collect();
-        (scans.len() > 1 && median_seconds >= MIN_MEDIAN_SECONDS).then_some(Self { median_seconds, log_speeds })
+        let median_speed = find_median(scans.iter().map(|scan| get_speed(scan)))?;
+        let median_wait = find_median(scans.iter().map(|scan| scan.wait_seconds))?;
+        let observations = scans.iter().map(|scan| Observation {
+            node_id: scan.share.node_id,
+            speed: (get_speed(scan) / median_speed) as f32,
+            busy_seconds: scan.busy_seconds as f32,
+            backlog: Some(((scan.wait_seconds - median_wait) / (DRAIN_SECONDS + 2.0 * median_wait)) as f32),
+        });
+        let observe_bypass =
+            |&node_id: &NodeId| Observation { node_id, speed: 0.0, busy_seconds: median_seconds as f32, backlog: None };
+        let observations = observations.chain(bypassed_nodes.iter().map(observe_bypass)).collect();
+        (scans.len() > 1 && median_seconds >= MIN_MEDIAN_SECONDS).then_some(Self { observations })
     }
 }
 
@@ -63,40 +79,36 @@ fn find_median(values: impl Iterator<Item = f64>) -> Option<f64> {
 #[derive(Default)]
 pub(super) struct SpeedTable {
     estimates: BTreeMap<NodeId, Estimate>,
-    /// Grows whenever [`Self::get_speed`] changes for some node.
-    pub version: u64,
 }
 
-#[derive(Default)]
 struct Estimate {
-    log_speed: f64,
-    mean_log_speed: f64,
-    published_log_speed: f64,
+    speed: f64,
+    mean_speed: f64,
     sampled_seconds: f64,
+    backlog: f64,
 }
 
 impl SpeedTable {
-    /// Returns the speed of `node_id` relative to the median node.
+    /// Returns the speed of `node_id` relative to the median node, less what it needs to catch up.
     pub fn get_speed(&self, node_id: NodeId) -> f64 {
-        self.estimates.get(&node_id).map_or(1.0, |estimate| estimate.published_log_speed.exp())
+        self.estimates.get(&node_id).map_or(1.0, |estimate| estimate.mean_speed * (1.0 - estimate.backlog))
     }
 
     pub fn add_sample(&mut self, sample: &SpeedSample) {
-        let (weight, max_step) = (sample.median_seconds.min(MAX_QUERY_SECONDS), MAX_SAMPLE_FACTOR.ln());
-        for &(node_id, log_speed) in &sample.log_speeds {
-            let estimate = self.estimates.entry(node_id).or_default();
+        for &Observation { node_id, speed, busy_seconds, backlog } in &sample.observations {
+            let initial = Estimate { speed: 1.0, mean_speed: 1.0, sampled_seconds: 0.0, backlog: 0.0 };
+            let estimate = self.estimates.entry(node_id).or_insert(initial);
+            let weight = f64::from(busy_seconds).min(MAX_QUERY_SECONDS);
             estimate.sampled_seconds += weight;
-            let step = (f64::from(log_speed) - estimate.log_speed).clamp(-max_step, max_step);
-            let rate = weight / AVERAGING_SECONDS.min(PRIOR_SECONDS + estimate.sampled_seconds);
-            // Slow samples are averaged as times, since a mean of logarithms would hide rare stalls.
-            estimate.log_speed += if step < 0.0 { -(rate * (-step).exp_m1()).ln_1p() } else { rate * step };
-            estimate.log_speed = estimate.log_speed.clamp(SPEED_LIMITS.0.ln(), SPEED_LIMITS.1.ln());
+            estimate.speed += weight / AVERAGING_SECONDS * (f64::from(speed).min(SPEED_LIMITS.1) - estimate.speed);
+            estimate.speed = estimate.speed.max(SPEED_LIMITS.0);
             let mean_rate = weight / (TREND_SAMPLE_FRACTION * estimate.sampled_seconds).clamp(weight, TREND_SECONDS);
-            let lag = (1.0 - mean_rate) * (estimate.mean_log_speed - estimate.log_speed);
-            estimate.mean_log_speed = estimate.log_speed + lag.clamp(-MAX_TREND_FACTOR.ln(), MAX_TREND_FACTOR.ln());
-            if (estimate.mean_log_speed - estimate.published_log_speed).abs() > HYSTERESIS_FACTOR.ln() {
-                estimate.published_log_speed = estimate.mean_log_speed;
-                self.version += 1;
+            let mean_speed = estimate.mean_speed + mean_rate * (estimate.speed - estimate.mean_speed);
+            estimate.mean_speed =
+                mean_speed.clamp(estimate.speed / MAX_TREND_FACTOR, estimate.speed * MAX_TREND_FACTOR);
+            if let Some(backlog) = backlog {
+                let backlog = f64::from(backlog).clamp(1.0 - BACKLOG_FACTOR_LIMITS.1, 1.0 - BACKLOG_FACTOR_LIMITS.0);
+                estimate.backlog += BACKLOG_WEIGHT * (backlog - estimate.backlog);
             }
         }
     }
@@ -122,7 +134,7 @@ mod tests {
     fn create_bypassing_sample(busy_seconds: &[f64], bypassed_nodes: &[NodeId]) -> Option<SpeedSample> {
         let create_record = |((range, number), &busy_seconds): (_, &f64)| {
             let share = Share::new(NodeId(number), vec![range]);
-            ScanRecord { share, busy_seconds }
+            ScanRecord { share, busy_seconds, wait_seconds: 0.0, warm_ranges: None }
         };
         let scans = Vec::from_iter(HashRange::FULL.split(3).zip(0..).zip(busy_seconds).map(create_record));
         SpeedSample::new(&scans, bypassed_nodes)
@@ -139,26 +151,47 @@ mod tests {
         }
     }
 
-    #[test]
-    fn noise_moves_no_share() {
+    fn create_steady_table() -> SpeedTable {
         let mut table = SpeedTable::default();
-        (0..50).for_each(|_| table.add_sample(&create_sample([0.1; 3]).unwrap()));
-        for seconds in [0.08, 0.125].repeat(20) {
-            table.add_sample(&create_sample([0.1, 0.1, seconds]).unwrap());
-        }
-        assert_eq!(table.version, 0);
+        (0..1200).for_each(|_| table.add_sample(&create_sample([0.1; 3]).unwrap()));
+        table
     }
 
     #[test]
-    fn a_short_slowdown_moves_shares_little_unless_it_is_large() {
+    fn noise_changes_no_speed_by_enough_to_move_a_share() {
+        let mut table = create_steady_table();
+        for seconds in [0.07, 0.13].repeat(20) {
+            table.add_sample(&create_sample([0.1, 0.1, seconds]).unwrap());
+            assert!((table.get_speed(NodeId(2)) - 1.0).abs() < 0.01);
+        }
+    }
+
+    #[test]
+    fn a_large_slowdown_shows_within_two_seconds_and_a_small_one_slowly() {
         let measure_speed = |slowdown: f64, sample_count: usize| {
-            let mut table = SpeedTable::default();
-            (0..1200).for_each(|_| table.add_sample(&create_sample([0.1; 3]).unwrap()));
+            let mut table = create_steady_table();
             (0..sample_count).for_each(|_| table.add_sample(&create_sample([0.1, 0.1, 0.1 * slowdown]).unwrap()));
             table.get_speed(NodeId(2))
         };
-        assert_eq!(measure_speed(1.5, 50), 1.0);
-        assert!(measure_speed(1.5, 1200) < 0.72 && measure_speed(3.0, 50) < 0.6);
+        assert!(measure_speed(1.15, 20) > 0.98 && measure_speed(1.15, 1200) < 0.88);
+        assert!(measure_speed(2.5, 8) < 0.71);
+    }
+
+    #[test]
+    fn a_node_gets_less_while_it_has_a_backlog() {
+        let mut table = create_steady_table();
+        let mut measure_speed = |wait_seconds| {
+            let create_record = |(number, wait_seconds)| ScanRecord {
+                share: Share::new(NodeId(number), vec![HashRange::FULL]),
+                busy_seconds: 0.1,
+                wait_seconds,
+                warm_ranges: None,
+            };
+            let scans = [(0, 0.0), (1, 0.0), (2, wait_seconds)].map(create_record);
+            (0..20).for_each(|_| table.add_sample(&SpeedSample::new(&scans, &[]).unwrap()));
+            (table.get_speed(NodeId(2)) * 100.0).round()
+        };
+        assert_eq!([0.6, 60.0, 0.0].map(&mut measure_speed), [80.0, 50.0, 100.0]);
     }
 
     #[test]

@@ -11,14 +11,13 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 use userseq_catalog::DatasetId;
 use userseq_engine::{BuildPriority, Engine, ProjectionDefinition, ProjectionStatistics};
-use userseq_model::HashRange;
+use userseq_model::{HashRange, intersect_ranges, subtract_ranges};
 use userseq_runtime::{JobPriority, frame};
 use userseq_storage::{RunView, Snapshot};
 
 use super::Replicas;
 use super::state::{OpenStore, ReplicaKey};
 use crate::context::Context;
-use crate::query::{intersect_ranges, subtract_ranges};
 
 const PATH: &str = "used-projections";
 /// A cell is built once this many scans have missed it within the period. One takeover is not worth a build.

@@ -14,29 +14,26 @@ use tokio::sync::{Notify, SetOnce};
 use tokio::time::Instant;
 use userseq_catalog::DatasetId;
 use userseq_engine::BuildPriority;
-use userseq_model::{HashRange, MICROS_PER_DAY};
+use userseq_model::{HashRange, MICROS_PER_DAY, intersect_ranges, subtract_ranges};
 use userseq_runtime::{JobPriority, frame};
 use userseq_storage::{ColumnId, StorageError, WarmUpBudget};
 
 use super::Replicas;
 use super::state::OpenStore;
+use super::usual_share::UsualShare;
 use crate::context::{Context, wait_for};
-use crate::query::{intersect_ranges, list_preferred_ranges, list_segment_ranges, predict_share, subtract_ranges};
+use crate::query::{add_margins, predict_share};
 
 const PATH: &str = "used-columns";
-/// The margins on each side of a share grow to these multiples of a quarter of its width, within the partitions that
-/// have the same replicas. The partitions that prefer this node follow, and then all users.
-const MARGIN_STEPS: [u64; 6] = [0, 1, 2, 3, 4, 6];
-const STEP_COUNT: usize = MARGIN_STEPS.len() + 2;
+/// After the share, its [margins](add_margins) grow to these fractions of each segment. A node has two thirds of its
+/// users outside its share, so each eighth adds about a quarter of a share.
+const MARGINS: [f64; 5] = [0.125, 0.25, 0.375, 0.5, 1.0];
+const STEP_COUNT: usize = MARGINS.len() + 1;
 /// Projections are built for the share and its first margin. Those of other users are freed unless the cache holds the
 /// columns of all: they would take the memory of the share's columns, and each merge would build them again.
 const PROJECTED_STEP_COUNT: usize = 2;
 /// A store counts as part of the share if that has one in this many of its users.
 const MIN_SCANNED_DIVISOR: u128 = 4;
-/// A share that does not fit counts as mostly on disk if the node stores this many times its cache.
-const MAX_STORED_FACTOR: u64 = 6;
-/// So does it if the node stores less than this, which it reads again in a few milliseconds.
-const CHEAP_READ_BYTES: u64 = 16 << 20;
 /// The time between two passes after a scan has missed the cache, and otherwise.
 const MIN_PASS_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_PASS_INTERVAL: Duration = Duration::from_secs(10);
@@ -59,10 +56,9 @@ const RETENTION_DAY_COUNT: i64 = 7;
 /// The last day, counted from the Unix epoch, on which each column was known to be in use.
 type UsedColumns = BTreeMap<(DatasetId, ColumnId), i64>;
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 struct Request {
-    /// This node's latest share, if it has scanned one.
-    ranges: Option<Vec<HashRange>>,
+    share: UsualShare,
     remaining_pass_count: usize,
 }
 
@@ -78,25 +74,33 @@ pub(crate) struct WarmUpRequests {
 }
 
 impl WarmUpRequests {
-    /// Notes that this node has scanned its share, `ranges`, of a dataset.
-    pub fn record_scan(&self, dataset_id: DatasetId, ranges: &[HashRange], has_missed_cache: bool) {
-        let request = Request { ranges: Some(ranges.to_vec()), remaining_pass_count: PASS_COUNT };
-        let is_new = self.requests.lock().insert(dataset_id, request).is_none_or(|previous| previous.ranges.is_none());
-        if is_new || has_missed_cache {
+    /// Notes that this node has scanned its share, `ranges`, of a dataset. Every few seconds it returns the
+    /// [warm ranges](Self::get_warm_ranges).
+    pub fn record_scan(
+        &self,
+        dataset_id: DatasetId,
+        ranges: &[HashRange],
+        has_missed_cache: bool,
+    ) -> Option<Vec<HashRange>> {
+        let mut requests = self.requests.lock();
+        let request = requests.entry(dataset_id).or_default();
+        if has_missed_cache || request.share.is_empty() {
             self.urgent_request.notify_one();
         }
+        request.remaining_pass_count = PASS_COUNT;
+        request.share.add_share(ranges).then(|| self.get_warm_ranges(dataset_id))
     }
 
-    /// Returns whether this node's latest share of a dataset has much of `range`, or `None` if it has scanned none lately.
+    /// Returns whether this node's usual share of a dataset has much of `range`, or `None` if it has scanned none lately.
     pub fn is_in_share(&self, dataset_id: DatasetId, range: HashRange) -> Option<bool> {
         let width: u128 =
             intersect_ranges(&[range], &self.get_share(dataset_id)?).iter().map(|part| part.width()).sum();
         Some(width * MIN_SCANNED_DIVISOR >= range.width())
     }
 
-    /// Returns this node's latest share of a dataset, if it has scanned one lately.
+    /// Returns this node's usual share of a dataset, if it has scanned one lately.
     pub fn get_share(&self, dataset_id: DatasetId) -> Option<Vec<HashRange>> {
-        self.requests.lock().get(&dataset_id)?.ranges.clone()
+        self.requests.lock().get(&dataset_id)?.share.list_ranges()
     }
 
     pub fn add_dataset(&self, dataset_id: DatasetId) {
@@ -113,7 +117,7 @@ impl WarmUpRequests {
         let mut requests = self.requests.lock();
         requests.retain(|_, request| request.remaining_pass_count > 0);
         requests.values_mut().for_each(|request| request.remaining_pass_count -= 1);
-        requests.iter().map(|(dataset_id, request)| (*dataset_id, request.ranges.clone())).collect()
+        requests.iter().map(|(dataset_id, request)| (*dataset_id, request.share.list_ranges())).collect()
     }
 }
 
@@ -121,34 +125,20 @@ impl WarmUpRequests {
 struct Target {
     dataset_id: DatasetId,
     stores: Vec<Arc<OpenStore>>,
-    share: Vec<HashRange>,
+    /// The share, and then the share with each of its margins.
+    step_ranges: Vec<Vec<HashRange>>,
     is_share_predicted: bool,
-    segment_ranges: Vec<HashRange>,
-    preferred_ranges: Vec<HashRange>,
 }
 
 impl Target {
     /// Returns the users of the first `step_count` steps.
     fn list_ranges(&self, step_count: usize) -> Vec<HashRange> {
-        let Some(index) = step_count.checked_sub(1) else { return Vec::new() };
-        let quarter_count = match MARGIN_STEPS.get(index) {
-            Some(&quarter_count) => quarter_count,
-            None if index == MARGIN_STEPS.len() => {
-                return [self.list_ranges(index), self.preferred_ranges.clone()].concat();
-            }
-            None => return vec![HashRange::FULL],
-        };
-        let widen_range = |&HashRange { first, last }: &HashRange| {
-            let width = ((last - first) / 4).saturating_mul(quarter_count);
-            HashRange::new(first.saturating_sub(width), last.saturating_add(width))
-        };
-        intersect_ranges(&self.segment_ranges, &Vec::from_iter(self.share.iter().map(widen_range)))
+        step_count.checked_sub(1).map_or(Vec::new(), |index| self.step_ranges[index].clone())
     }
 
     /// Returns the disjoint ranges that the step `step_index` adds.
     fn list_added_ranges(&self, step_index: usize) -> Vec<HashRange> {
-        let ranges = intersect_ranges(&[HashRange::FULL], &self.list_ranges(step_index + 1));
-        subtract_ranges(&ranges, &self.list_ranges(step_index))
+        subtract_ranges(&self.step_ranges[step_index], &self.list_ranges(step_index))
     }
 
     /// Returns the users whose projections stay in memory while the cache holds the columns of `step_count` steps, or
@@ -159,7 +149,7 @@ impl Target {
         predict_share: impl FnOnce() -> Vec<HashRange>,
     ) -> Option<Vec<HashRange>> {
         (step_count < STEP_COUNT && !self.is_share_predicted).then(|| match step_count {
-            0 => self.share.clone(),
+            0 => self.list_ranges(1),
             _ => [self.list_ranges(step_count.min(PROJECTED_STEP_COUNT)), predict_share()].concat(),
         })
     }
@@ -246,16 +236,15 @@ fn list_targets(replicas: &Replicas) -> Vec<Target> {
     let create_target = |(dataset_id, share): (DatasetId, Option<Vec<HashRange>>)| {
         let is_share_predicted = share.is_none();
         let share = share.unwrap_or_else(|| predicted_share.get_or_insert_with(predict_share).clone());
+        let margins = MARGINS.map(|fraction| add_margins(&state.placement, node_id, &share, fraction));
         Target {
             dataset_id,
             stores: table
                 .iter_replicas(dataset_id, HashRange::FULL)
                 .filter_map(|replica| replica.get_store())
                 .collect(),
-            segment_ranges: list_segment_ranges(&state.placement, &share),
-            share,
+            step_ranges: std::iter::once(share).chain(margins).collect(),
             is_share_predicted,
-            preferred_ranges: list_preferred_ranges(&state.placement, node_id),
         }
     };
     replicas.warm_up_requests.begin_pass().into_iter().map(create_target).collect()
@@ -316,19 +305,15 @@ impl Pass {
         if !self.has_pressure && (self.is_full || step_count == 0) {
             retain_projections(step_count);
         }
+        if self.is_full || step_count == 0 {
+            let ranges = targets.iter().map(|target| (target.dataset_id, target.list_ranges(step_count)));
+            warm_up_requests.warm_ranges.lock().extend(ranges);
+        }
         if self.is_full {
             tracing::debug!(step_count, self.max_cache_bytes, "warmed up the cache");
             (1..step_count.min(PROJECTED_STEP_COUNT))
                 .filter(|_| !self.has_pressure)
                 .for_each(|index| build_projections(index, BuildPriority::Speculative(index)));
-            // If most of the shares is read from disk, other users are no more costly to scan than those.
-            let stores = targets.iter().flat_map(|target| &target.stores);
-            let stored_bytes: u64 = stores.map(|store| store.statistics().visible_bytes).sum();
-            let is_on_disk = step_count == 0
-                && (stored_bytes < CHEAP_READ_BYTES || stored_bytes / MAX_STORED_FACTOR > self.max_cache_bytes as u64);
-            let step_count = if is_on_disk { usize::MAX } else { step_count };
-            let ranges = targets.iter().map(|target| (target.dataset_id, target.list_ranges(step_count)));
-            warm_up_requests.warm_ranges.lock().extend(ranges);
         }
         Ok(())
     }
@@ -360,20 +345,18 @@ mod tests {
 
     #[test]
     fn projections_beyond_the_share_are_kept_only_as_far_as_its_columns_fit() {
-        let [share, with_margins, predicted_share] =
-            [(1000, 1400), (900, 1500), (5000, 5400)].map(|(first, last)| HashRange::new(first, last));
+        let get_range = |step_index: u64| HashRange::new(1000 - 100 * step_index, 1400);
+        let predicted_share = HashRange::new(5000, 5400);
         let mut target = Target {
             dataset_id: DatasetId(1),
             stores: Vec::new(),
-            share: vec![share],
+            step_ranges: (0..STEP_COUNT as u64).map(|step_index| vec![get_range(step_index)]).collect(),
             is_share_predicted: false,
-            segment_ranges: vec![HashRange::new(0, 2000)],
-            preferred_ranges: Vec::new(),
         };
         let list_ranges = |step_count| target.list_projected_ranges(step_count, || vec![predicted_share]);
-        assert_eq!(list_ranges(0), Some(vec![share]));
-        assert_eq!(list_ranges(1), Some(vec![share, predicted_share]));
-        assert_eq!(list_ranges(STEP_COUNT - 1), Some(vec![with_margins, predicted_share]));
+        assert_eq!(list_ranges(0), Some(vec![get_range(0)]));
+        assert_eq!(list_ranges(1), Some(vec![get_range(0), predicted_share]));
+        assert_eq!(list_ranges(STEP_COUNT - 1), Some(vec![get_range(1), predicted_share]));
         assert_eq!(list_ranges(STEP_COUNT), None);
         target.is_share_predicted = true;
         assert_eq!(target.list_projected_ranges(0, Vec::new), None, "undivided scans may read any stored user");

@@ -48,6 +48,7 @@ pub(super) struct BoundProjection {
     pub request_time: u64,
 }
 
+#[derive(Clone)]
 pub(super) struct BoundCell {
     pub cell: Arc<Cell>,
     /// The part of the cell that the scan covers.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use userseq_model::query::Field;
 
+use super::binding::BoundCell;
 use super::budget::{BuildBudget, BuildError};
 use super::cache::ProjectionCache;
 use super::cell::{BoundPart, CellParts};
@@ -87,11 +88,12 @@ impl ProjectedCount {
         mut sums: Vec<GroupSums>,
         scan_runs: impl FnOnce() -> Result<Vec<GroupSums>, ScanError>,
     ) -> Result<Vec<GroupSums>, ScanError> {
-        let kept_range = tasks.control.lock_tail().get_kept_range();
         for cells in self.steps.iter_mut().map(|step| &mut step.projection.cells) {
-            cells.retain_mut(|cell| {
-                cell.hash_range.intersect(kept_range).map(|range| cell.hash_range = range).is_some()
-            });
+            let cut_cell = |cell: BoundCell| {
+                let kept_ranges = tasks.control.lock_tail().list_kept_ranges(&[cell.hash_range]);
+                kept_ranges.into_iter().map(move |hash_range| BoundCell { hash_range, ..cell.clone() })
+            };
+            *cells = std::mem::take(cells).into_iter().flat_map(cut_cell).collect();
         }
         let count = Arc::new(self);
         let (starts, shared_count) = (&count.steps[0].projection, count.clone());

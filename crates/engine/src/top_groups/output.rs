@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use userseq_model::HashRange;
 
 use super::bounds::Bounds;
 use super::rows::{ALL_HASHES, TopGroups};
@@ -21,8 +22,8 @@ pub(crate) struct GroupOutput {
     search: GroupSearch,
     rows: Arc<GroupRows>,
     has_all_users: bool,
-    /// Where the scan ended, if it was shortened.
-    last_kept_hash: Option<u64>,
+    /// What the scan gave up, if it was shortened.
+    released_ranges: Vec<HashRange>,
     /// Present if `rows` has only sizes.
     second_pass: Option<SecondPass>,
     /// The output of `second_pass` for all groups, which the shards share.
@@ -30,8 +31,13 @@ pub(crate) struct GroupOutput {
 }
 
 impl GroupOutput {
-    pub fn new(search: GroupSearch, rows: Arc<GroupRows>, has_all_users: bool, last_kept_hash: Option<u64>) -> Self {
-        Self { search, rows, has_all_users, last_kept_hash, second_pass: None, complete_rows: Mutex::default() }
+    pub fn new(
+        search: GroupSearch,
+        rows: Arc<GroupRows>,
+        has_all_users: bool,
+        released_ranges: Vec<HashRange>,
+    ) -> Self {
+        Self { search, rows, has_all_users, released_ranges, second_pass: None, complete_rows: Mutex::default() }
     }
 
     /// Must be called if the scanner may have counted [only sizes](crate::scan::GroupSums::has_only_sizes).
@@ -39,9 +45,9 @@ impl GroupOutput {
         self,
         scan: impl Fn(Tasks, Option<Arc<GroupFilter>>) -> Result<Arc<GroupRows>, ScanError> + Send + Sync + 'static,
     ) -> Self {
-        let last_kept_hash = self.last_kept_hash;
+        let released_ranges = self.released_ranges.clone();
         let scan_same_users = move |tasks: Tasks, filter| {
-            tasks.control.lock_tail().follow_earlier_pass(last_kept_hash);
+            tasks.control.lock_tail().follow_earlier_pass(released_ranges.clone());
             scan(tasks, filter)
         };
         Self { second_pass: self.rows.has_only_sizes().then(|| Box::new(scan_same_users) as _), ..self }

@@ -8,9 +8,9 @@ use std::sync::{Arc, LazyLock, OnceLock};
 use anyhow::{Result, bail};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
-use userseq_engine::{Engine, Outcome, Partial, ScanControl, ScanRequest};
+use userseq_engine::{Engine, Outcome, Partial, ScanControl, ScanRequest, intersect_inputs};
 use userseq_model::query::Scope;
-use userseq_model::{HashRange, QueryResult, RowFilter, Schema, Timestamp};
+use userseq_model::{HashRange, QueryResult, RowFilter, Schema, Timestamp, subtract_ranges};
 use userseq_storage::Snapshot;
 use userseq_testkit::random::Random;
 
@@ -112,15 +112,17 @@ pub fn scatter_filtered_query(
     bail!("the query did not finish in {MAX_ROUND_COUNT} rounds")
 }
 
-/// A scan that `is_shortened` gives up its end when it first allocates, which is after it has started a unit.
-fn create_control(is_shortened: bool) -> ScanControl {
+/// A scan that `is_shortened` gives up units in random ranges when it first allocates, which is after it has started a unit.
+fn create_control(is_shortened: bool, random: &mut Random) -> ScanControl {
     if !is_shortened {
         return ScanControl::new(MEMORY_BUDGET_BYTES);
     }
+    let ranges = HashRange::FULL.split(random.random_range(1..6));
+    let accepted_ranges = Vec::from_iter(ranges.filter(|_| random.random_bool(0.7)));
     let shared_control = Arc::new(OnceLock::<ScanControl>::new());
     let own_control = Arc::clone(&shared_control);
     let control = ScanControl::with_extension(0, move || {
-        own_control.get().map(|control| control.shorten(|progress| (progress.remaining_count * 3 / 5, 0)));
+        own_control.get().map(|control| control.shorten(&accepted_ranges, |progress| progress.remaining_width * 3 / 5));
         Some((MEMORY_BUDGET_BYTES, ()))
     });
     shared_control.get_or_init(|| control).clone()
@@ -140,15 +142,14 @@ fn gather_partials(
     let mut partials: Vec<Partial> = Vec::new();
     let mut index = 0;
     while let Some((engine_index, inputs)) = assignments.get_mut(index) {
-        let control = create_control(may_shorten && random.random_bool(0.5));
+        let control = create_control(may_shorten && random.random_bool(0.5), random);
         partials.push(copy_through_wire(&ENGINES[*engine_index].scan(&received_request, inputs, &control)?)?);
         let kept_inputs = control.list_kept_inputs(inputs);
-        let last_kept_hash = kept_inputs.iter().map(|(_, range)| range.last).max().expect("a scan keeps a unit");
-        let released_range = last_kept_hash.checked_add(1).map(|first| HashRange::new(first, u64::MAX));
-        let released_inputs = std::mem::replace(inputs, kept_inputs).into_iter();
-        let released_inputs =
-            released_inputs.filter_map(|(snapshot, range)| Some((snapshot, range.intersect(released_range?)?)));
-        let takeover = (random.random_range(0..ENGINES.len()), Vec::from_iter(released_inputs));
+        assert!(!kept_inputs.is_empty(), "a scan keeps a unit");
+        let kept_ranges = Vec::from_iter(kept_inputs.iter().map(|(_, range)| *range));
+        let released_ranges = subtract_ranges(&[HashRange::FULL], &kept_ranges);
+        let released_inputs = intersect_inputs(&std::mem::replace(inputs, kept_inputs), &released_ranges);
+        let takeover = (random.random_range(0..ENGINES.len()), released_inputs);
         assignments.extend(Some(takeover).filter(|(_, inputs)| !inputs.is_empty()));
         index += 1;
     }

@@ -7,6 +7,7 @@ use std::sync::atomic::AtomicUsize;
 use userseq_model::HashRange;
 
 use super::{Block, Run};
+use crate::cache::Demand;
 use crate::format::{Container, Retention};
 use crate::{CacheSlot, CacheValue, Result};
 
@@ -25,6 +26,11 @@ impl Run {
     /// Returns a reader whose columns stay in the node's cache.
     pub fn open_reader(self: &Arc<Self>) -> RunReader {
         self.open_reader_with(Retention::Cached)
+    }
+
+    /// Returns a reader whose new columns are the first to leave the node's cache, and whose uses keep none in it.
+    pub fn open_speculative_reader(self: &Arc<Self>) -> RunReader {
+        self.open_reader_with(Retention::Preloaded(Demand::Speculative(0)))
     }
 
     /// Returns a reader that adds nothing to the node's cache, for data that will not be read again soon.

@@ -94,6 +94,7 @@ fn run_units(
         UnitDivision::ByHash => (1, false),
     };
     let ranges = control.lock_tail().remaining_ranges.clone().unwrap_or_else(|| vec![HashRange::FULL]);
+    let ranges = control.lock_tail().list_kept_ranges(&ranges);
     let scan = Arc::new(Scan {
         division,
         plan: plan.clone(),
@@ -163,7 +164,7 @@ impl Scan {
             self.mappings.lock().replace_runs(&self.control, runs.clone())?;
         }
         let error = OnceCell::new();
-        let readers: Vec<_> = runs.map(|run| run.open_reader()).collect();
+        let readers: Vec<_> = runs.map(|run| self.control.open_reader(run)).collect();
         let sources = UnitSources::new(&self.plan, unit, &readers, &self.control, &error)?;
         let batch_count = sources.count_batches(unit).min(match self.division {
             UnitDivision::Whole { .. } => 1,
