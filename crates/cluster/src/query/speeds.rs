@@ -27,9 +27,10 @@ const MAX_QUERY_SECONDS: f64 = 0.2;
 const SPEED_LIMITS: (f64, f64) = (0.1, 10.0);
 /// The weight of the newest query in a node's backlog.
 const BACKLOG_WEIGHT: f64 = 0.3;
-/// A node gets as much less as removes its backlog in this time, plus twice the median wait. It exceeds the delay with
-/// which samples arrive, or shares would oscillate.
+/// A node gets as much less as removes its backlog in this time, plus a multiple of its wait. The sum exceeds the delay
+/// with which samples arrive, or shares would oscillate.
 const DRAIN_SECONDS: f64 = 3.0;
+const DRAIN_WAIT_FACTOR: f64 = 2.0;
 const BACKLOG_FACTOR_LIMITS: (f64, f64) = (0.5, 1.1);
 
 /// What the nodes showed in one query.
@@ -61,7 +62,10 @@ impl SpeedSample {
             node_id: scan.share.node_id,
             speed: (get_speed(scan) / median_speed) as f32,
             busy_seconds: scan.busy_seconds as f32,
-            backlog: Some(((scan.wait_seconds - median_wait) / (DRAIN_SECONDS + 2.0 * median_wait)) as f32),
+            backlog: Some(
+                ((scan.wait_seconds - median_wait)
+                    / (DRAIN_SECONDS + DRAIN_WAIT_FACTOR * scan.wait_seconds.max(median_wait))) as f32,
+            ),
         });
         let observe_bypass =
             |&node_id: &NodeId| Observation { node_id, speed: 0.0, busy_seconds: median_seconds as f32, backlog: None };
@@ -191,7 +195,7 @@ mod tests {
             (0..20).for_each(|_| table.add_sample(&SpeedSample::new(&scans, &[]).unwrap()));
             (table.get_speed(NodeId(2)) * 100.0).round()
         };
-        assert_eq!([0.6, 60.0, 0.0].map(&mut measure_speed), [80.0, 50.0, 100.0]);
+        assert_eq!([0.6, 60.0, 0.0].map(&mut measure_speed), [86.0, 51.0, 100.0]);
     }
 
     #[test]
