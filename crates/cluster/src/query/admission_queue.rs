@@ -25,8 +25,8 @@ use super::ticket::{Owner, Ticket};
 
 /// Enough to keep every core busy while other queries wait for the network or for a straggler.
 const MIN_WINDOW: usize = 16;
-/// Some node of a large cluster is always late, so it runs a query for every this many nodes, up to [`MAX_WINDOW`].
-const NODES_PER_RUNNING_QUERY: usize = 8;
+/// Some node of a large cluster is always late, so it runs a query for every node, up to this many. The others then have
+/// work while the shares follow that node.
 const MAX_WINDOW: usize = 32;
 /// The most windows of queries that run for one principal, outranked or not. All together may fill twice as many.
 const MAX_PRINCIPAL_WINDOW_COUNT: usize = 2;
@@ -134,7 +134,7 @@ impl AdmissionQueue {
     }
 
     pub fn set_node_count(&mut self, node_count: usize) {
-        self.window = (node_count / NODES_PER_RUNNING_QUERY).clamp(MIN_WINDOW, MAX_WINDOW);
+        self.window = node_count.clamp(MIN_WINDOW, MAX_WINDOW);
     }
 
     /// Returns the coordinator of the newest other ticket for the same query as `ticket`, unless that waits behind the
