@@ -263,5 +263,18 @@ Independent models that had not written a change compared its tests with the ori
 | `test_precise_bounds.py` expects the refusal of a deletion that it expected to be exact. | Yes. | |
 | The tests of an outer join's filter and of a domain of floats are `slow`, beside quick forms. | Yes. | |
 
-Since `ingest FILE` is [one load](ingested-files.md), `test_ingested_file_ranks.py` and `test_files_of_other_users_keep_all_rows` accept no refusal, and `test_ingest_doubles_without_warning.py` requires one.
-Not reviewed: the model of `test_random_writes.py` expects the refusals of `load` from that command; three tests interrupt it in its upload instead of its second pass; command tests that need live batches use standard input.
+## `ingest FILE` as one load, and the fixes of inputs and views
+
+A tester who had not written 12306187, ed8a00f0, 9d7a085c and faa4db56 compared their tests with the originals, by reading.
+
+| change | as strict? | reason and outcome |
+|---|---|---|
+| `test_ingested_file_ranks.py` and `test_files_of_other_users_keep_all_rows` accept no refusal, and `test_ingest_doubles_without_warning.py` requires one and an exact count. | Stricter. | The first no longer repeats its first command. |
+| The model of `test_random_writes.py` expects the refusals of `load` from `ingest FILE`. | No; it follows the [design](ingested-files.md). | It expects a refusal of keyed files that had to succeed. The stored events are still compared exactly. |
+| `test_true_events.py` has a lower bound for the ties of a file, compares `ingest` with `load`, and expects seed 94 to pass. | Stricter. | The new operations follow the seeded ones, which keep their draws. |
+| `test_ingest_file_ignores_signals.py` signals during the upload. | Yes. | It also requires that no event is stored. No test signals during the commit. |
+| `test_resent_file_keeps_all_rows` and `test_load_during_ingest.py` interrupt the upload, and not the second pass. | Yes, for the phases that remain. | Nothing is committed by then, so the killed run leaves nothing to repeat. |
+| Six command tests send their live batches through standard input. | Yes. | The deletion test now has both ways. The rolling restart has no `ingest FILE` beside its faults any more. |
+| Unchanged tests that use `ingest FILE` with ids for live rows. | No; narrower. | They now send a load: the histories of `support/sql_oracle.py`, `support/sql_check.py` and `sql/test_stored_state.py`, the late events of `commands/deletion.rs`, and `commands/completeness.rs` and `commands/incremental_backup.rs` where their rows have ids. They should use standard input. |
+| The storage model gains loads that keep stored events. | Yes. | The earlier test draws the same numbers. |
+| The tests of nanoseconds, dates in tables, nested Spark timestamps, handed objects, array items and views lose their `xfail` or gain cases. | Stricter. | No assertion was removed. The nanoseconds that 0.5.0 dropped are a new expected failure. |
