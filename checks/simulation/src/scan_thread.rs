@@ -69,9 +69,9 @@ impl ScanThread {
             // Timers round up to milliseconds, which must not accumulate.
             let mut busy_until = Instant::now();
             while let Some(mut queued) = self.take_next_scan() {
-                let Some(unit) = queued.remaining_units.pop_front().filter(|unit| queued.scan.claim_unit(*unit)) else {
-                    continue;
-                };
+                // The scan may have given up any of its units, not only the last ones.
+                let mut units = std::iter::from_fn(|| queued.remaining_units.pop_front());
+                let Some(unit) = units.find(|unit| queued.scan.claim_unit(*unit)) else { continue };
                 let duration = get_cost().compute_duration(queued.scan.get_query(), unit);
                 busy_until += duration;
                 sleep_until(busy_until).await;

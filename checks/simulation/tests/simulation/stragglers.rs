@@ -115,6 +115,8 @@ async fn check_overload(simulation: Simulation, machine_count: usize) -> Result<
     let unexpected_error = overload.iter_errors().find(|error| error.code != ErrorCode::Overloaded);
     ensure!(unexpected_error.is_none(), "an admitted query failed: {unexpected_error:?}");
     let throughputs = overload.list_throughputs();
+    let mean = throughputs.iter().sum::<f64>() / throughputs.len() as f64;
+    ensure!(mean <= 1.0, "the mean throughput is {mean:.3} of the capacity, so some scanned hashes cost nothing");
     let peak = throughputs.iter().copied().chain(saturation.list_throughputs()).fold(0.0, f64::max);
     ensure!(peak >= MIN_PEAK_THROUGHPUT, "the peak throughput is {peak:.2} of the capacity");
     ensure!(
