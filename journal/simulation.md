@@ -167,3 +167,9 @@ With the balancing of f78bbc39, under seeds 0 and 1:
 | 300 | 0.13; 0.65 and 0.14; 0.54 | 0.36; **2.9** and 0.90; **3.6** | 0.96 to 0.99 | 1.0 |
 
 No query failed beside the slow machines. In the debug profile a seed takes about 25 CPU seconds on 30 machines, and six minutes on 300.
+
+With the balancing of 48df2a12 the p99 beside slow machines is 1.6 and 1.5 s on 30 machines, and 1.6 and 1.3 s on 300; an overload gets 0.96 to 1.00 of the capacity.
+An almost equal commit reached 2.0 s under seed 0, so the bound of three times the control's has little slack.
+
+The thread at first ended a scan at its first released unit. Once scans could release units in the middle, the rest was free, which showed as 1.01 of the capacity.
+The overload test now rejects that.
