@@ -38,6 +38,8 @@ reproduces 4 to 7 of production's 13 points. The rest is probably three times th
 | **All** | Wide: 13.9 to 10.8 ms without queries. With them 36.6 to 30.5, and 35.7 to 30.4. Dense: 66 to 99 ms became 52 to 86, in the first three periods of 10 s. |
 
 Acknowledgements took 0.15 s and visibility 0.73 to 0.75 s at the median, before and after. The tunnel's gain is unmeasured; it carries 45% fewer packets.
+Large messages cost no more: a load of 20 million events took three nodes 10.5 to 11.6 s of CPU, against 11.4 to 13.3 s, in three alternating runs.
+In one further wide run, 21 answers and 47 event counts equalled the reference.
 
 ## Nights
 
