@@ -66,6 +66,7 @@ Entries describe the code as it was when they were written. [ARCHITECTURE.md](..
 - [Searching without cursors, and summaries of sections](section-summaries.md)
 - [Scans under a cache that is too small](cache-misses.md)
 - [A cache that remembers reuse](cache-admission.md)
+- [Evicting before the heap grows](heap-meter.md)
 - [Attribution for a bot whose events are conversions](bot-attribution.md)
 - [Searching compressed dictionaries](text-search.md)
 - [Queries with any options, on decoded lists](decoded-lists.md)

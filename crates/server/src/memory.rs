@@ -7,16 +7,28 @@ use std::{fs, io, thread};
 
 use userseq_storage::{CacheStatistics, ColumnCache};
 
+use crate::{HEAP_METER, NodeConfig};
+
 /// About the fastest that the heap grows.
 const GROWTH_BYTES_PER_MILLISECOND: u64 = 3_000_000;
-/// This fraction of the limit is left free, for what the heap gains between two measurements and for file buffers.
-const HEADROOM_DIVISOR: u64 = 4;
-const MAX_HEADROOM_BYTES: u64 = 8 << 30;
-/// This part of the headroom must also be available on the machine.
-const MACHINE_HEADROOM_PERCENTAGE: i64 = 66;
-/// The cache grows only outside the headroom, but shrinks only once the process has entered this fraction of it. The
-/// allocator can return little of what an eviction frees, so following every peak of the heap would evict far more.
-const TOLERANCE_DIVISOR: u64 = 4;
+/// The cache shrinks to leave this fraction of the limit free, within the bounds below. The headroom is for the executable,
+/// for file buffers, and for what the heap gains between two measurements.
+const HEADROOM_DIVISOR: u64 = 16;
+const MIN_HEADROOM_BYTES: u64 = 160 << 20;
+/// Is added to the minimum for each scan thread, which touches new huge pages before a measurement can see them.
+const THREAD_HEADROOM_BYTES: u64 = 4 << 20;
+const MAX_HEADROOM_BYTES: u64 = 6 << 30;
+/// Under a small limit, the headroom is this many sixteenths of it.
+const MAX_HEADROOM_SIXTEENTHS: u64 = 3;
+/// The fraction of its limit that a node leaves available on the machine: if it bypasses the page cache, and if it uses it.
+const MACHINE_HEADROOM_DIVISORS: (u64, u64) = (16, 10);
+const MAX_MACHINE_HEADROOM_BYTES: u64 = 3 << 30;
+/// The cache grows only while this fraction of the limit is free besides the headroom. The allocator can return little of
+/// what an eviction frees, so following every peak of the heap would evict far more.
+const TOLERANCE_DIVISOR: u64 = 16;
+const MAX_TOLERANCE_BYTES: u64 = 2 << 30;
+/// Large allocations may take this fraction of the headroom before they wait for a measurement.
+const UNMEASURED_HEADROOM_DIVISOR: u64 = 4;
 /// After shrinking, each measurement gives the cache this fraction of the limit back, since it mostly refills gaps.
 const RECOVERY_DIVISOR: u64 = 1024;
 /// Evictions that are closer together than this have one cause.
@@ -56,61 +68,100 @@ fn read_size_field(path: &str, name: &str) -> io::Result<u64> {
 }
 
 /// Returns a cache whose capacity a thread adjusts, until the cache is dropped, so that the process stays within
-/// `limit_bytes`. `release_free_memory` must make the allocator return its free memory to the system.
-pub(crate) fn start_column_cache(limit_bytes: u64, release_free_memory: fn()) -> Arc<ColumnCache> {
+/// `limit_bytes`. `thread_count` is the number of scan threads.
+pub(crate) fn start_column_cache(limit_bytes: u64, thread_count: usize, config: &NodeConfig) -> Arc<ColumnCache> {
     let cache = Arc::new(ColumnCache::new((limit_bytes / 2) as usize));
     let weak_cache = Arc::downgrade(&cache);
-    let mut governor = CacheGovernor { limit_bytes, release_free_memory, last_shortage: None, displaced_bytes: 0 };
+    let mut governor = CacheGovernor {
+        uses_page_cache: config.memory_limit.is_none(),
+        release_free_memory: config.release_free_memory,
+        ..CacheGovernor::new(limit_bytes, thread_count)
+    };
     thread::spawn(move || {
+        HEAP_METER.register_governor();
         // A measurement fails while the process has no free descriptor, and the next one makes up for that.
-        while let Some(margin_bytes) = weak_cache.upgrade().map(|cache| governor.resize_cache(&cache).unwrap_or(0)) {
-            let growth_bytes =
-                margin_bytes.saturating_add_unsigned(governor.get_tolerance_bytes() as u64).max(0) as u64;
-            thread::sleep(Duration::from_millis((growth_bytes / GROWTH_BYTES_PER_MILLISECOND).clamp(20, 1000)));
+        while let Some(room_bytes) = weak_cache.upgrade().map(|cache| governor.resize_cache(&cache).unwrap_or(0)) {
+            HEAP_METER.set_threshold(governor.threshold_bytes);
+            thread::park_timeout(Duration::from_millis((room_bytes / GROWTH_BYTES_PER_MILLISECOND).clamp(20, 1000)));
         }
+        HEAP_METER.set_threshold(usize::MAX);
     });
     cache
 }
 
 struct CacheGovernor {
     limit_bytes: u64,
+    thread_count: usize,
+    uses_page_cache: bool,
     release_free_memory: fn(),
     /// When the cache last had to shrink, and the size that it may regain: what fitted before that shortage began.
     last_shortage: Option<(Instant, u64)>,
     /// As of the previous measurement.
     displaced_bytes: u64,
+    /// The large allocations beyond which [`HEAP_METER`] delays another.
+    threshold_bytes: usize,
 }
 
 impl CacheGovernor {
-    fn get_headroom_bytes(&self) -> u64 {
-        (self.limit_bytes / HEADROOM_DIVISOR).min(MAX_HEADROOM_BYTES)
+    fn new(limit_bytes: u64, thread_count: usize) -> Self {
+        Self {
+            limit_bytes,
+            thread_count,
+            uses_page_cache: false,
+            release_free_memory: || (),
+            last_shortage: None,
+            displaced_bytes: 0,
+            threshold_bytes: usize::MAX,
+        }
     }
 
-    /// Returns the bytes by which the process may grow, or a negative number if it is in the headroom. Other processes can
-    /// make the machine run out of memory before this one reaches its limit.
-    fn read_margin_bytes(&self) -> io::Result<i64> {
-        let unused_bytes = self.limit_bytes as i64 - read_size_field("/proc/self/status", "RssAnon:")? as i64;
-        let available_bytes = read_size_field("/proc/meminfo", "MemAvailable:")? as i64;
-        let headroom_bytes = self.get_headroom_bytes() as i64;
-        Ok((unused_bytes - headroom_bytes).min(available_bytes - headroom_bytes / 100 * MACHINE_HEADROOM_PERCENTAGE))
+    fn get_headroom_bytes(&self) -> u64 {
+        let min_bytes = MIN_HEADROOM_BYTES + THREAD_HEADROOM_BYTES * self.thread_count as u64;
+        let byte_count = (self.limit_bytes / HEADROOM_DIVISOR).max(min_bytes).min(MAX_HEADROOM_BYTES);
+        byte_count.min(self.limit_bytes / 16 * MAX_HEADROOM_SIXTEENTHS)
     }
 
     fn get_tolerance_bytes(&self) -> i64 {
-        (self.get_headroom_bytes() / TOLERANCE_DIVISOR) as i64
+        (self.limit_bytes / TOLERANCE_DIVISOR).min(MAX_TOLERANCE_BYTES) as i64
     }
 
-    /// Sets the capacity of `cache`, and returns the margin before that.
-    fn resize_cache(&mut self, cache: &ColumnCache) -> io::Result<i64> {
-        let mut margin_bytes = self.read_margin_bytes()?;
-        if margin_bytes < -self.get_tolerance_bytes() {
+    /// Returns the bytes by which the process may grow until it enters the tolerance, or a negative number if it has. Other
+    /// processes can make the machine run out of memory before this one reaches its limit.
+    fn read_margin_bytes(&self) -> io::Result<i64> {
+        let unused_bytes = self.limit_bytes as i64 - read_size_field("/proc/self/status", "RssAnon:")? as i64;
+        let available_bytes = read_size_field("/proc/meminfo", "MemAvailable:")? as i64;
+        let divisor = if self.uses_page_cache { MACHINE_HEADROOM_DIVISORS.1 } else { MACHINE_HEADROOM_DIVISORS.0 };
+        let machine_headroom_bytes = (self.limit_bytes / divisor).min(MAX_MACHINE_HEADROOM_BYTES) as i64;
+        let room_bytes =
+            (unused_bytes - self.get_headroom_bytes() as i64).min(available_bytes - machine_headroom_bytes);
+        Ok(room_bytes - self.get_tolerance_bytes())
+    }
+
+    /// Sets the capacity of `cache` and `threshold_bytes`. Returns the bytes by which the process may then grow before the
+    /// cache must shrink.
+    fn resize_cache(&mut self, cache: &ColumnCache) -> io::Result<u64> {
+        let (tolerance_bytes, mut allocated_bytes) = (self.get_tolerance_bytes(), HEAP_METER.get_allocated_bytes());
+        let waiting_bytes = HEAP_METER.get_waiting_bytes().min(self.limit_bytes as usize) as i64;
+        // After a failure, no allocation waits.
+        self.threshold_bytes = usize::MAX;
+        let mut margin_bytes = self.read_margin_bytes()? - waiting_bytes;
+        if margin_bytes < -tolerance_bytes {
             (self.release_free_memory)();
-            margin_bytes = self.read_margin_bytes()?;
+            margin_bytes = self.read_margin_bytes()? - waiting_bytes;
         }
-        cache.set_capacity(self.choose_capacity(cache.get_statistics(), margin_bytes, Instant::now()) as usize);
-        if margin_bytes < -self.get_tolerance_bytes() {
+        let capacity_bytes = self.choose_capacity(cache.get_statistics(), margin_bytes, Instant::now());
+        cache.set_capacity(capacity_bytes as usize);
+        if margin_bytes < -tolerance_bytes {
             (self.release_free_memory)();
+            allocated_bytes = allocated_bytes.min(HEAP_METER.get_allocated_bytes());
         }
-        Ok(margin_bytes)
+        let room_bytes = (margin_bytes + tolerance_bytes).max(0) as u64;
+        // A delay is useless once the cache cannot shrink.
+        if capacity_bytes > self.limit_bytes / MIN_CACHE_DIVISOR {
+            let unmeasured_bytes = room_bytes + self.get_headroom_bytes() / UNMEASURED_HEADROOM_DIVISOR;
+            self.threshold_bytes = allocated_bytes.saturating_add(unmeasured_bytes as usize);
+        }
+        Ok(room_bytes)
     }
 
     fn choose_capacity(&mut self, statistics: CacheStatistics, margin_bytes: i64, now: Instant) -> u64 {
@@ -141,13 +192,18 @@ mod tests {
 
     /// Returns the capacities after measurements of (seconds, cached bytes, margin), under a limit of 4,096 bytes.
     fn list_capacities<const N: usize>(measurements: [(u64, usize, i64); N]) -> [u64; N] {
-        let mut governor =
-            CacheGovernor { limit_bytes: 4096, release_free_memory: || (), last_shortage: None, displaced_bytes: 0 };
+        let mut governor = CacheGovernor::new(4096, 1);
         let start = Instant::now();
         measurements.map(|(seconds, byte_count, margin_bytes)| {
             let statistics = CacheStatistics { byte_count, capacity_bytes: byte_count, ..CacheStatistics::default() };
             governor.choose_capacity(statistics, margin_bytes, start + Duration::from_secs(seconds))
         })
+    }
+
+    #[test]
+    fn the_headroom_is_a_sixteenth_of_the_limit_within_its_bounds() {
+        let get_mebibytes = |limit: u64| CacheGovernor::new(limit << 20, 8).get_headroom_bytes() >> 20;
+        assert_eq!([400, 2048, 4096, 256 << 10].map(get_mebibytes), [75, 192, 256, 6 << 10]);
     }
 
     #[test]
@@ -158,8 +214,7 @@ mod tests {
 
     #[test]
     fn a_cache_that_evicts_columns_in_use_grows_into_half_of_the_tolerance() {
-        let mut governor =
-            CacheGovernor { limit_bytes: 4096, release_free_memory: || (), last_shortage: None, displaced_bytes: 0 };
+        let mut governor = CacheGovernor::new(4096, 1);
         let capacities = [(1, -100), (1, -100), (2, -200)].map(|(displaced_bytes, margin_bytes)| {
             let statistics = CacheStatistics { byte_count: 2000, capacity_bytes: 2000, displaced_bytes, read_bytes: 0 };
             governor.choose_capacity(statistics, margin_bytes, Instant::now())

@@ -206,9 +206,10 @@ fn create_node_config(config: &NodeConfig) -> userseq_cluster::NodeConfig {
     settings.flush_interval = config.flush_interval.unwrap_or(settings.flush_interval);
     settings.store.window_layout =
         config.window_row_count.map(userseq_storage::WindowLayout::create_minimal).unwrap_or_default();
+    let thread_count = config.thread_count.unwrap_or(core_count).max(1);
     let memory_limit = config.resolve_memory_limit();
     if let Some(limit_bytes) = memory_limit {
-        settings.store.column_cache = start_column_cache(limit_bytes, config.release_free_memory);
+        settings.store.column_cache = start_column_cache(limit_bytes, thread_count, config);
     }
     let volatile_disk = open_volatile_disk()
         .inspect_err(|error| tracing::info!(%error, "after any restart, a voter on this node waits for all others"));
@@ -222,7 +223,7 @@ fn create_node_config(config: &NodeConfig) -> userseq_cluster::NodeConfig {
     catalog.snapshot_retention = config.snapshot_retention.unwrap_or(catalog.snapshot_retention);
     userseq_cluster::NodeConfig {
         catalog,
-        thread_count: config.thread_count.unwrap_or(core_count).max(1),
+        thread_count,
         memory_limit,
         program_loader: Some(Arc::new(FragmentLoader)),
         settings,

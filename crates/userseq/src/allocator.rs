@@ -1,14 +1,16 @@
 //! The global allocator, and what keeps it from holding more memory than the process needs.
 
+use std::alloc::{GlobalAlloc, Layout};
 use std::ops::Range;
 use std::sync::{LazyLock, OnceLock};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use mimalloc::MiMalloc;
+use userseq_server::HEAP_METER;
 
 #[global_allocator]
-static ALLOCATOR: MiMalloc = MiMalloc;
+static ALLOCATOR: MeteredAllocator = MeteredAllocator;
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 const MIN_SMALL_PAGE_HEAP_BYTES: usize = 64 << 20;
@@ -31,6 +33,47 @@ static HEAP_START: LazyLock<usize> = LazyLock::new(|| {
     let address = (&raw const *std::hint::black_box(Box::new(0u8))).addr();
     address - address % HUGE_PAGE_BYTES
 });
+
+/// Reports to [`HEAP_METER`], so that the column cache shrinks before the heap grows.
+struct MeteredAllocator;
+
+// SAFETY: each method passes its arguments on to `MiMalloc`. The meter neither allocates nor unwinds.
+unsafe impl GlobalAlloc for MeteredAllocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the caller's contract is that of `MiMalloc`.
+        allocate_metered(layout.size(), || unsafe { MiMalloc.alloc(layout) })
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: as above.
+        allocate_metered(layout.size(), || unsafe { MiMalloc.alloc_zeroed(layout) })
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        // SAFETY: as above.
+        let new_pointer = allocate_metered(new_size, || unsafe { MiMalloc.realloc(pointer, layout, new_size) });
+        HEAP_METER.record_release(if new_pointer.is_null() { 0 } else { layout.size() });
+        new_pointer
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        HEAP_METER.record_release(layout.size());
+        // SAFETY: as above.
+        unsafe { MiMalloc.dealloc(pointer, layout) }
+    }
+}
+
+#[inline]
+fn allocate_metered(byte_count: usize, allocate: impl FnOnce() -> *mut u8) -> *mut u8 {
+    HEAP_METER.record_allocation(byte_count);
+    let pointer = allocate();
+    HEAP_METER.record_release(if pointer.is_null() { byte_count } else { 0 });
+    pointer
+}
 
 /// Keeps the start of the heap in small pages. Every thread touches it sparsely, so huge pages would make it several
 /// times larger, and zeroing one stalls a core for milliseconds. That matters most to a process with few cores.
