@@ -174,3 +174,30 @@ fn attributions_of_large_users_match_the_reference() -> Result<()> {
     }
     check_operations(1, 5_000, operations)
 }
+
+/// Finders take most users of the unit in several chunks, and cursors take the one with the most conversions.
+#[test]
+fn single_touch_with_users_of_all_sizes_matches_the_reference() -> Result<()> {
+    let random = &mut create_random(2);
+    let shape = EventShape {
+        user_count: 600,
+        resolution: MICROS_PER_DAY / 24,
+        purchase_share: 0.022,
+        revenue_scales: &[1],
+        has_cents: true,
+    };
+    let mut operations = vec![
+        Operation::Commit(CommitKind::Bulk, generate_events(random, &shape, 0..80_000, 0..DAY_COUNT)),
+        Operation::Commit(CommitKind::Live, generate_events(random, &shape, 80_000..82_000, DAY_COUNT - 2..DAY_COUNT)),
+    ];
+    for (click_priority, lookback) in [(0, "2h"), (0, "3d"), (1, "1d")] {
+        let query = json!({
+            "type": "attribution", "conversion": {"event": "purchase"}, "value": "revenue",
+            "touches": [{"event": "click", "lookback": "2d", "priority": click_priority},
+                        {"event": "impression", "lookback": lookback}],
+            "models": ["first_touch", "last_touch"], "breakdown": ["campaign"],
+        });
+        operations.push(Operation::Query(query, 0));
+    }
+    check_operations(2, 100_000, operations)
+}

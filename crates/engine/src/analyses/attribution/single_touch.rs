@@ -18,7 +18,12 @@ use crate::scan::{
 /// Conversions are attributed once this many are listed.
 const PENDING_CONVERSION_COUNT: usize = 256;
 /// The conversions of a user with a larger entry of them are merged with the touches.
-const MAX_SEARCHED_CONVERSION_COUNT: usize = 64;
+const MAX_SEARCHED_CONVERSION_COUNT: usize = 128;
+/// So are those of all users of a unit whose entries have more on average.
+const MAX_MEAN_CONVERSION_COUNT: usize = 6;
+const MIN_ROWS_PER_RARE_CONVERSION: usize = 64;
+/// This many conversions are rare in any number of rows.
+const FREE_CONVERSION_COUNT: usize = 1024;
 
 #[derive(Clone)]
 pub(crate) struct SingleTouchScanner {
@@ -31,6 +36,8 @@ pub(crate) struct SingleTouchScanner {
     /// If present, it replaces `grouper` and `credits`.
     sums: Option<EventSums>,
     totals: Totals,
+    /// Whether they are few enough for a [`FinderSearch`], which does more work than cursors for each of them.
+    has_rare_conversions: bool,
     probes: Probes,
 }
 
@@ -53,6 +60,8 @@ impl SingleTouchScanner {
             credits: Vec::new(),
             sums: EventSums::new(plan, models.len(), FRACTION_BITS).filter(|_| !is_sampling),
             totals: Totals::default(),
+            has_rare_conversions: plan.count_selected_rows(CONVERSION)
+                <= FREE_CONVERSION_COUNT + plan.count_rows() / MIN_ROWS_PER_RARE_CONVERSION,
             probes: Probes::default(),
         })
     }
@@ -101,6 +110,15 @@ impl SingleTouchScanner {
     }
 }
 
+/// Returns whether a [`FinderSearch`] suits the unit of `users`. Only cursors remember the long gaps between the matches
+/// of a selective condition.
+fn is_finder_faster(users: &UserSet, selection_count: usize) -> bool {
+    let sections = || users.iter_sources(CONVERSION).map(|source| source.section);
+    let entry_count = sections().map(|section| section.entry_count()).sum::<usize>();
+    sections().map(|section| section.row_count()).sum::<usize>() <= MAX_MEAN_CONVERSION_COUNT * entry_count
+        && (CONVERSION + 1..selection_count).all(|selection_index| users.has_byte_conditions(selection_index))
+}
+
 impl BatchScanner for SingleTouchScanner {
     type Output = GroupSums;
 
@@ -109,8 +127,11 @@ impl BatchScanner for SingleTouchScanner {
     }
 
     fn scan_set(&mut self, mut users: UserSet, check_memory: MemoryCheck) -> Result<(), ScanError> {
-        let large_users = users.split_off_large_users(CONVERSION, MAX_SEARCHED_CONVERSION_COUNT);
         let selection_count = self.tiers.iter().map(|tier| tier.lookbacks.len()).sum::<usize>() + 1;
+        if !self.has_rare_conversions || !is_finder_faster(&users, selection_count) {
+            return self.scan_batches(users, check_memory);
+        }
+        let large_users = users.split_off_large_users(CONVERSION, MAX_SEARCHED_CONVERSION_COUNT);
         let finders = Vec::from_iter((0..selection_count).map(|index| users.create_finder(index)));
         let (mut probes, range) = (std::mem::take(&mut self.probes), self.plan.range.clone());
         let mut search = FinderSearch::new(&finders, &mut probes);

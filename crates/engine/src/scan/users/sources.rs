@@ -10,6 +10,7 @@ use super::numbering::{BlockNumbers, number_users};
 use super::user_set::BATCH_USER_COUNT;
 use crate::scan::Plan;
 use crate::scan::bitmap::{Bitmap, count_bits_before};
+use crate::scan::conditions::filter::RowTest;
 use crate::scan::conditions::matcher::SectionInput;
 use crate::scan::driver::unit::Unit;
 use crate::scan::events::source::{SectionContext, Source};
@@ -54,10 +55,15 @@ pub(super) struct BoundSource<'a> {
     pub outer_times: [PackedColumn<'a>; 2],
 }
 
-impl BoundSource<'_> {
+impl<'a> BoundSource<'a> {
+    /// Returns the source's test of the visible rows.
+    pub fn get_conditions(&self) -> &RowTest<'a> {
+        &self.unmasked.as_deref().map_or(&self.source, |(_, source)| source).test
+    }
+
     /// Returns whether a visible row may fail the source's test.
     pub fn has_conditions(&self) -> bool {
-        !self.unmasked.as_deref().map_or(&self.source, |(_, source)| source).test.accepts_all()
+        !self.get_conditions().accepts_all()
     }
 
     /// Replaces the indexes in the block by the numbers in the unit.

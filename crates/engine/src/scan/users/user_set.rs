@@ -13,6 +13,7 @@ use userseq_storage::{Block, StorageError, StoredId};
 use super::entries::EntryChunk;
 use super::sources::{BoundSource, UnitBlock, UnitSources};
 use crate::scan::bitmap::Bitmap;
+use crate::scan::conditions::filter::RowTest;
 use crate::scan::{Cursors, Source, UserBatch};
 
 /// The most users of a batch, give or take a few. The lists of their pieces stay in the second-level cache.
@@ -69,6 +70,13 @@ impl<'a> UserSet<'a> {
     /// Iterates over the sources of the selection `selection_index`.
     pub fn iter_sources(&self, selection_index: usize) -> impl Iterator<Item = &'a Source<'a>> {
         self.sources.selections[selection_index].iter().map(|bound| &bound.source)
+    }
+
+    /// Returns whether each source of the selection `selection_index` tests at most one column, whose codes fit a byte.
+    pub fn has_byte_conditions(&self, selection_index: usize) -> bool {
+        let is_simple =
+            |bound: &BoundSource| matches!(bound.get_conditions(), RowTest::Constant(_) | RowTest::ByteCodes(_));
+        self.sources.selections[selection_index].iter().all(is_simple)
     }
 
     /// Removes and returns the members who certainly have no event of the selection `selection_index`.

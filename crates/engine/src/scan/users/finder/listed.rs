@@ -92,7 +92,7 @@ impl<'a> UserSet<'a> {
 }
 
 impl IndexedSource<'_> {
-    /// Returns the entry of `user`, who must be within [`Self::words`], if the source has one.
+    /// Returns the entry of `user`, or of the next user who has one. `user` must not be past [`Self::words`].
     #[inline(always)]
     fn find_entry(&self, user: usize) -> usize {
         let earlier_users = self.bound.entry_users[user / WORD_BITS] & ((1 << (user % WORD_BITS)) - 1);
