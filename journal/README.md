@@ -65,6 +65,7 @@ Entries describe the code as it was when they were written. [ARCHITECTURE.md](..
 - [Scanning many runs for the price of one](many-runs.md)
 - [Searching without cursors, and summaries of sections](section-summaries.md)
 - [Scans under a cache that is too small](cache-misses.md)
+- [A tenth less scan CPU for the analyst mix](scan-cpu-0.6.0.md)
 - [A cache that remembers reuse](cache-admission.md)
 - [Evicting before the heap grows](heap-meter.md)
 - [Attribution for a bot whose events are conversions](bot-attribution.md)
