@@ -82,12 +82,14 @@ impl DictionaryCache {
     }
 
     /// Drops properties until the others take at most `max_byte_count` bytes, and returns what they take. The most
-    /// recently used ones that fit are kept.
+    /// recently used ones that fit are kept, unless none of their runs is alive: every scan visits those that remain.
     pub fn trim(&self, max_byte_count: usize) -> usize {
         let properties = Vec::from_iter(self.properties.lock().iter().map(|(key, it)| (key.clone(), it.clone())));
         properties.into_iter().rev().fold(0, |kept_bytes, (key, property)| {
+            // A scan that is about to translate its runs has a third reference.
+            let is_used = Arc::strong_count(&property) > 2 || property.lock().has_live_run();
             let total_bytes = kept_bytes + property.lock().memory_bytes();
-            if total_bytes <= max_byte_count {
+            if is_used && total_bytes <= max_byte_count {
                 return total_bytes;
             }
             self.properties.lock().shift_remove(&key);
@@ -104,6 +106,10 @@ impl PropertyDictionary {
     fn memory_bytes(&self) -> usize {
         let map_bytes: usize = self.code_maps.values().map(|(_, code_map)| code_map.memory_bytes()).sum();
         self.strings.read_recursive().memory_bytes() + map_bytes
+    }
+
+    fn has_live_run(&self) -> bool {
+        self.code_maps.values().any(|(run, _)| run.strong_count() > 0)
     }
 
     fn collect_garbage(&mut self) {
@@ -126,5 +132,20 @@ impl PropertyDictionary {
         let code_map = Arc::new(CodeMap::new(run, property_index, &self.strings, max_eager_code_count)?);
         self.code_maps.insert(address, (Arc::downgrade(run), code_map.clone()));
         Ok(code_map)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn trimming_drops_the_properties_without_runs_unless_a_scan_holds_them() {
+        let cache = DictionaryCache::default();
+        let mut properties =
+            Vec::from_iter((0..3).map(|id| cache.select_dataset(id).touch_property(PropertyKey::Stored(0))));
+        properties.truncate(1);
+        cache.trim(usize::MAX);
+        assert!(cache.properties.lock().keys().map(|(dataset_id, _)| *dataset_id).eq([0]));
     }
 }
