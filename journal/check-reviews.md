@@ -278,3 +278,21 @@ A tester who had not written 12306187, ed8a00f0, 9d7a085c and faa4db56 compared 
 | Unchanged tests that use `ingest FILE` with ids for live rows. | No; narrower. | They now send a load: the histories of `support/sql_oracle.py`, `support/sql_check.py` and `sql/test_stored_state.py`, the late events of `commands/deletion.rs`, and `commands/completeness.rs` and `commands/incremental_backup.rs` where their rows have ids. They should use standard input. |
 | The storage model gains loads that keep stored events. | Yes. | The earlier test draws the same numbers. |
 | The tests of nanoseconds, dates in tables, nested Spark timestamps, handed objects, array items and views lose their `xfail` or gain cases. | Stricter. | No assertion was removed. The nanoseconds that 0.5.0 dropped are a new expected failure. |
+
+## Takeovers of any unit, the transport and the cache
+
+A tester who had written none of them read the tests of 48df2a12, 6450d479, b5fc348c, c1e73fce, f3266ac2, 6976d3c8 and d917bdcc. The five commits of faster attribution and projections change no test.
+
+| change | as strict? | reason and outcome |
+|---|---|---|
+| `plan/tests.rs` allows an imbalance of 1.1 in three tests, instead of 1.04 or 1.05. | No. | A cell now stays unless its move gains 4%, but the bound rose by more, also for a dead node and a dead zone. That on the movement after a death fell from 5 to 2.5 shares. |
+| It allows 1,900 and 1,950 scanned stores at unequal speeds, instead of 1,500. | No. | A query may open 30% more stores there. At equal speeds the bound fell to 1,300. |
+| `small_changes_of_all_speeds_give_no_node_many_new_users` derives the second division from the first. | Yes. | The bound is unchanged, and the product does the same. |
+| `every_partition_prefers_two_of_its_replicas` and `a_helper_gets_only_hashes_that_it_has_cached` are gone. | They follow the design. | Nodes cache margins, and may take uncached users. New tests bound both. No unit test exhausts the budget of takeovers that read from disk. |
+| The test of noise in `speeds.rs` starts after 1,200 samples instead of 50, and allows 1% instead of no change. | No; narrower. | The noise is larger, but no test has it on a young estimate, which moves fastest. |
+| Its test of slowdowns no longer requires that 1.5 times for 50 queries moves nothing. | No; it follows the design. | It now ignores 1.15 times for 20 queries. A large slowdown must show after 8 queries instead of 50. |
+| The expected speeds under a backlog follow the new rate of draining. | Yes. | They are still exact. |
+| The tests of `tail.rs`, `scan_table.rs` and the conformance scatter release units in several ranges. | Stricter. | Their units leave no gap, so no unit test joins released units across hashes without a unit. The scatter draws more random numbers, so its seeds give other cases. |
+| The test of a costly value in the cache requires its reuse, and covers 200 columns instead of 600. | No; it follows the design. | A value that is used once is no longer protected. The eviction must come after 400 columns instead of 700. |
+| The test of a pin flushes before its erasure. | Yes. | The pin then always retains erased events. No assertion changed. |
+| The simulation of slow machines loses its `ignore`, and three regression tests of the cache and of projections their `xfail`. | Stricter. | No limit, seed or workload changed. |
