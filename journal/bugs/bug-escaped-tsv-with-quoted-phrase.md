@@ -6,6 +6,8 @@
 
 **Cause.** `choose_unquoted` takes a quoted field that is empty or has a comma for proof of quoting, before it considers that `\n` and `\t` may be escapes.
 
-**Fix.** None yet.
+**Fix.** The rule for `\N` holds for every escape: if each backslash starts a valid one, only a quoted timestamp, or a quoted value with a tab or a line end, proves the quoting. No file gets another reading; some get the error that asks for `--quoting`.
+
+**Cost.** A quoted file whose only backslashes are like those of `C:\temp`, or of `\n` in JSON, needs `--quoting standard`. The same file without quotes needed the option before.
 
 **Test.** `input/test_escaped_tsv_with_quoted_phrase.py`.

@@ -4,8 +4,8 @@
 
 **How it showed.** `string_agg(event_id, ',' ORDER BY 1, event_id)` over a dataset was in the order of `user_id`, and so were `array_agg` and its items. In PostgreSQL the number is a constant. 0.5.0 has it too.
 
-**Cause.** Not traced. The results suggest that the planner takes the number for a position among the columns of the aggregate's input.
+**Cause.** DataFusion plans a bare number there as the position of a column of the aggregate's input. In windows and `WITHIN GROUP` it does not.
 
-**Fix.** None yet.
+**Fix.** The number is put in parentheses, which makes it a constant. Dropping the key would have accepted `array_agg(DISTINCT x ORDER BY 1)` without an order, which PostgreSQL refuses.
 
-**Test.** `sql/test_ignored_clauses.py`.
+**Tests.** `sql/test_ignored_clauses.py`, `sql/postgres_answers.sql` and `sql/postgres_errors.sql`.

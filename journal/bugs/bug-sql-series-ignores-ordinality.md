@@ -4,8 +4,8 @@
 
 **How it showed.** `SELECT *` had one column, and no error. `unnest` refuses the clause. 0.5.0 has it too.
 
-**Cause.** Not traced. `SeriesBinder`, which plans the function in a view, does not read the clause either.
+**Cause.** DataFusion reads the clause only for `unnest`, so every table function ignored it.
 
-**Fix.** None yet.
+**Fix.** Every relation refuses the clause.
 
 **Test.** `sql/test_ignored_clauses.py`.

@@ -6,7 +6,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-ROW_COUNTS = [(1000, 1000), (1000, 900), (1000, 1100), (1, 1000), (1000, 0), (0, 1000)]
+ROW_COUNTS = [(1, 1), (1000, 1000), (1000, 900), (1000, 1100), (1, 1000), (1000, 0), (0, 1000)]
 
 
 def encode_file(extension, prefix, row_count):
@@ -23,13 +23,13 @@ def encode_file(extension, prefix, row_count):
 
 @pytest.mark.parametrize("extension", ["arrow", "parquet"])
 def test_separated_files_are_refused(cluster, extension):
-    for separator in [b"", b"\n", b"\r\n", bytes(512), b"\n==> next <==\n"]:
+    for separator in [b"", b"\n", b"\r\n", bytes(512), b"\n==> next <==\n", b"x" * 20_000, bytes(3 << 20)]:
         for first_count, second_count in ROW_COUNTS:
             files = [encode_file(extension, "mon", first_count), encode_file(extension, "tue", second_count)]
             result = cluster.run_command("load", "ads", cluster.write_file(f"both.{extension}", separator.join(files)))
-            assert result.returncode != 0, (separator, first_count, second_count)
+            assert result.returncode != 0, (separator[:16], first_count, second_count)
             if extension == "arrow" or first_count >= second_count:
-                assert "concatenation" in result.stderr, (separator, first_count, second_count)
+                assert "concatenation" in result.stderr, (separator[:16], first_count, second_count)
 
 
 @pytest.mark.parametrize(("extension", "magic"), [("arrow", "ARROW1"), ("parquet", "PAR1")])

@@ -661,3 +661,10 @@ SELECT bid < ANY (ARRAY[3, NULL]), bid <> ANY ('{3,4}'), bid >= ALL ('{1,NULL}':
 SELECT '{a}'::text[] || '{b,c}', ARRAY[1, 2] = '{1,2}', '{}'::text[], '{1.5,NULL}'::numeric[]
 -- Text as a date
 SELECT '2025-03-05T23:00:00-08:00'::date, '2025-03-05 +00'::date, '2025-03-05 -05:30'::timestamp, '2025-03-05 -05:30'::timestamptz
+-- A number in the ORDER BY of an aggregate is a constant.
+SELECT (array_agg(event_id ORDER BY 1, event_id))[1], (array_agg(event_id ORDER BY 1, event_id))[2], (array_agg(event_id ORDER BY 2 DESC, event_id DESC))[3] FROM ads
+SELECT event_type, md5(string_agg(event_id, ',' ORDER BY 1, event_id)), array_agg(event_id ORDER BY 0, event_id DESC, 99) FROM ads GROUP BY 1
+SELECT user_id, (array_agg(event_id ORDER BY 2, event_id))[2], string_agg(event_id, ',' ORDER BY 1.5, event_id DESC) FROM ads GROUP BY 1
+SELECT event_type, (array_agg(event_type ORDER BY 1))[1], (array_agg(event_type ORDER BY 1))[2], length(string_agg(event_id, ',' ORDER BY 1)), array_length(array_agg(event_id ORDER BY 2), 1) FROM ads GROUP BY 1
+SELECT (array_agg(event_type ORDER BY 1))[1], (array_agg(event_type ORDER BY 1))[2], length(string_agg(event_id, ',' ORDER BY 1)), count(event_id ORDER BY 1) FROM ads WHERE event_type = 'click'
+SELECT user_id, (array_agg(user_id ORDER BY 1))[1], (array_agg(user_id ORDER BY 1))[2], array_agg(user_id ORDER BY 1), string_agg(user_id, ',' ORDER BY 1) FROM ads GROUP BY 1

@@ -54,3 +54,5 @@ SELECT 20261102::date
 SELECT 20261102::timestamp
 SELECT count(*) FROM ads WHERE bid = timestamp::date
 SELECT campaign::text[] FROM campaigns
+SELECT array_agg(DISTINCT user_id ORDER BY 1) FROM ads
+SELECT string_agg(DISTINCT event_type, ',' ORDER BY 1) FROM ads

@@ -70,19 +70,20 @@ impl Source {
         Ok(self.read_suffix(suffix.len())? == suffix)
     }
 
-    /// Fails if `range` has a `magic` number for whose previous and next bytes `is_boundary` holds. A reader would use only the last footer.
+    /// Fails if `range` has a `magic` number for whose offset, previous bytes and next bytes `is_boundary` holds.
+    /// A reader would use only the last footer.
     pub(crate) fn check_single_file(
         &self,
         range: Range<u64>,
         magic: &[u8],
-        is_boundary: impl Fn(&[u8], &[u8]) -> bool,
+        is_boundary: impl Fn(u64, &[u8], &[u8]) -> io::Result<bool>,
     ) -> io::Result<()> {
         for start in range.clone().step_by(SEARCH_WINDOW_BYTES) {
             let window = self.read_range(start..range.end.min(start + (SEARCH_WINDOW_BYTES + OVERLAP_BYTES) as u64))?;
-            if memchr::memmem::find_iter(&window, magic)
-                .any(|index| is_boundary(&window[..index], &window[index + magic.len()..]))
-            {
-                return Err(io::Error::other("it is a concatenation of several files; pass each as its own input"));
+            for index in memchr::memmem::find_iter(&window, magic) {
+                if is_boundary(start + index as u64, &window[..index], &window[index + magic.len()..])? {
+                    return Err(io::Error::other("it is a concatenation of several files; pass each as its own input"));
+                }
             }
         }
         Ok(())

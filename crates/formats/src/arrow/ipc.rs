@@ -92,7 +92,7 @@ fn check_single_file(source: &Source) -> io::Result<()> {
         _ => FILE_MAGIC.len() as u64,
     };
     // No value follows the last block, so any magic number there is that of another file, whatever separates the two.
-    source.check_single_file(search_start..footer_start, FILE_MAGIC, |_, _| true)
+    source.check_single_file(search_start..footer_start, FILE_MAGIC, |_, _, _| Ok(true))
 }
 
 /// Returns whether a message with the body length of `block` is at its offset.

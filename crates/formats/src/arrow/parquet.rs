@@ -21,7 +21,7 @@ use crate::source::Source;
 use crate::{Error, Result};
 
 const MAGIC: &[u8] = b"PAR1";
-/// The bytes between two concatenated files, up to which they are recognized.
+/// The bytes between two concatenated files, up to which their magic numbers alone prove the concatenation.
 const MAX_SEPARATOR_BYTES: usize = 16 << 10;
 /// The key of the metadata that Spark writes. Its INT96 timestamps are instants.
 const SPARK_KEY: &str = "org.apache.spark.sql.parquet.row.metadata";
@@ -145,12 +145,27 @@ fn check_single_file(source: &Source, metadata: &ParquetMetaData) -> std::io::Re
     let footer_length = trailer.first_chunk().map_or(0, |length| u32::from_le_bytes(*length)) as usize + trailer.len();
     // A magic number may also be in a Bloom filter, or in the statistics that old writers put after a column. In those,
     // no zero precedes it, as the last byte of the length of a footer below 16 MiB does.
-    let is_boundary = |before: &[u8], after: &[u8]| {
+    let is_boundary = |offset: u64, before: &[u8], after: &[u8]| {
         let separator_length = memchr::memmem::find(&after[..after.len().min(MAX_SEPARATOR_BYTES)], MAGIC);
-        separator_length.is_some_and(|length| before.ends_with(&[0]) || after[..length].trim_ascii().is_empty())
+        Ok(separator_length.is_some_and(|length| before.ends_with(&[0]) || after[..length].trim_ascii().is_empty())
+            || has_footer_before(source, offset)?)
     };
     let footer_start = source.get_byte_count().saturating_sub(footer_length as u64);
     source.check_single_file(end.unsigned_abs()..footer_start, MAGIC, is_boundary)
+}
+
+/// Returns whether a footer and its length precede `magic_offset`. It reads only the ends of the footer, so that the
+/// time for each magic number is constant.
+fn has_footer_before(source: &Source, magic_offset: u64) -> std::io::Result<bool> {
+    let footer_end = magic_offset.saturating_sub(size_of::<u32>() as u64);
+    // In Thrift's compact protocol, a struct ends with a zero.
+    let suffix = source.read_range(footer_end.saturating_sub(1)..magic_offset)?;
+    let [0, length @ ..] = &suffix[..] else { return Ok(false) };
+    let footer_length = length.try_into().map_or(0, u32::from_le_bytes);
+    let Some(footer_start) = footer_end.checked_sub(footer_length.into()) else { return Ok(false) };
+    // Its first fields are the version, an integer of 1 or 2, and the schema, a list.
+    let prefix = source.read_range(footer_start..footer_end.min(footer_start + 3))?;
+    Ok(matches!(prefix[..], [0x15 | 0x16, 2 | 4, 0x19]))
 }
 
 /// Some writers understate the size in the footer.

@@ -192,13 +192,17 @@ impl LineEvidence {
     }
 
     /// Returns the quoting if the lines show that it is one without quotes.
+    ///
+    /// If a file has backslashes, and each starts a valid escape, a writer of escapes may have left its quotes as they
+    /// were. Only a quoted timestamp or a split value then proves that they are not part of the values.
     fn choose_unquoted(&self) -> io::Result<Option<Quoting>> {
         let has_escapes = (self.has_typical_escape || self.has_null_escape) && !self.has_invalid_escape;
+        let may_have_escapes = has_escapes || (self.has_letter_escape && !self.has_invalid_escape);
         let has_stray_quote = self.has_stray_quote || self.open_quote.is_some();
         let has_quoted_value = self.has_required_quotes || self.has_needless_quotes;
         let is_quoted = self.has_quoted_timestamp
-            || (self.has_split_value && !(has_escapes && has_stray_quote))
-            || (!has_escapes && (self.has_irregular_quote || (self.has_required_quotes && !has_stray_quote)));
+            || (self.has_split_value && !(may_have_escapes && has_stray_quote))
+            || (!may_have_escapes && (self.has_irregular_quote || (self.has_required_quotes && !has_stray_quote)));
         // A stray quote in an irregular line may be the remainder of a quoted value.
         let may_be_quoted = self.has_split_value
             || (has_quoted_value
@@ -211,8 +215,10 @@ impl LineEvidence {
             Err(describe_ambiguity(cause, "escaped", "standard"))
         } else if has_escapes {
             Ok(Some(Quoting::Escaped))
-        } else if self.has_letter_escape && !self.has_invalid_escape {
-            Err(describe_ambiguity("\\t, \\n and the like may be escapes", "escaped", "none"))
+        } else if may_have_escapes {
+            let alternative =
+                if may_be_quoted { "standard (or none, to keep the quotes around fields)" } else { "none" };
+            Err(describe_ambiguity("\\t, \\n and the like may be escapes", "escaped", alternative))
         } else if self.has_needless_quotes && !has_stray_quote {
             Err(describe_ambiguity("the quotes around some fields may be part of their values", "none", "standard"))
         } else {

@@ -33,7 +33,7 @@ pub(super) enum Command {
 impl Command {
     /// Needs a large stack and a budget.
     pub fn from_statement(statement: &Statement) -> Result<Self> {
-        Ok(match statement.build_tree()? {
+        Ok(match statement.parse_tree()? {
             ast::Statement::Query(_) => Self::Query,
             ast::Statement::Explain { analyze: false, options: None, .. } => Self::Explain,
             ast::Statement::ShowVariable { variable } => {

@@ -3,8 +3,8 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, Value, ValueWithSpan,
-    visit_expressions_mut,
+    BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments, Ident,
+    Value, ValueWithSpan, visit_expressions_mut,
 };
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -49,6 +49,7 @@ pub(super) fn fill_template(template: &str, arguments: &[Expr]) -> Expr {
 
 pub(super) fn translate_call(expression: &mut Expr) -> Flow {
     let Expr::Function(Function { name, args, .. }) = expression else { return Flow::Continue(()) };
+    nest_numeric_sort_keys(args);
     let [part] = &name.0[..] else { return Flow::Continue(()) };
     let (function_name, mut arguments) = (part.as_ident().map(normalize_name).unwrap_or_default(), Vec::new());
     if let Some((_, new_name)) = FUNCTION_NAMES.iter().find(|(old_name, _)| *old_name == function_name) {
@@ -100,6 +101,20 @@ pub(super) fn translate_call(expression: &mut Expr) -> Flow {
         _ => {}
     }
     Flow::Continue(())
+}
+
+/// A number in the `ORDER BY` of an aggregate is a constant. Without parentheses, DataFusion would take it for the
+/// position of an input column.
+fn nest_numeric_sort_keys(arguments: &mut FunctionArguments) {
+    let FunctionArguments::List(list) = arguments else { return };
+    for clause in &mut list.clauses {
+        let FunctionArgumentClause::OrderBy(keys) = clause else { continue };
+        for key in keys {
+            if matches!(key.expr, Expr::Value(ValueWithSpan { value: Value::Number(..), .. })) {
+                key.expr = Expr::Nested(key.expr.clone().into());
+            }
+        }
+    }
 }
 
 fn is_number(expression: &Expr) -> bool {

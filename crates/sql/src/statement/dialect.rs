@@ -68,6 +68,11 @@ impl VisitorMut for Translator {
             TableFactor::Table { sample: Some(_), .. } | TableFactor::Derived { sample: Some(_), .. } => {
                 Flow::Break("TABLESAMPLE; filter on md5(user_id) to sample users")
             }
+            TableFactor::Table { with_ordinality: true, .. }
+            | TableFactor::Function { with_ordinality: true, .. }
+            | TableFactor::UNNEST { with_ordinality: true, .. } => {
+                Flow::Break("WITH ORDINALITY; number the rows with row_number() OVER (ORDER BY ...)")
+            }
             TableFactor::Table { name, args: Some(_), alias: Some(alias), .. }
                 if name.to_string().eq_ignore_ascii_case("generate_series") && alias.columns.is_empty() =>
             {

@@ -96,8 +96,17 @@ impl Statement {
         self.reads_system_catalog
     }
 
-    /// Returns the syntax tree, with the parameters in it. Needs a large stack and a budget.
+    /// Returns the syntax tree to plan, in the dialect of DataFusion. Needs a large stack and a budget.
+    ///
+    /// Only this refuses unsupported syntax, so a view that an earlier release accepted can be restored.
     pub(crate) fn build_tree(&self) -> Result<ast::Statement> {
+        let mut tree = self.parse_tree()?;
+        dialect::translate_tree(&mut tree)?;
+        Ok(tree)
+    }
+
+    /// Returns the syntax tree as it was written, with the parameters in it. Needs a large stack and a budget.
+    pub(crate) fn parse_tree(&self) -> Result<ast::Statement> {
         self.parse_tokens(split_tokens(&self.text)?.swap_remove(self.index))
     }
 
@@ -116,7 +125,6 @@ impl Statement {
         }
         precedence::correct_precedence(&mut tree);
         parameters::bind_parameters(&mut tree, &self.parameters);
-        dialect::translate_tree(&mut tree)?;
         Ok(tree)
     }
 
