@@ -31,7 +31,7 @@ Entries describe the code as it was when they were written. [ARCHITECTURE.md](..
 - [Keeping the columns that a load's file lacks](kept-columns.md)
 - [The log of live batches](live-log.md)
 - [The identity of rows without an id](event-identity.md)
-- [An ingested file is one load](ingested-files.md)
+- [When an ingested file is one load](ingested-files.md)
 - [Applying live rows beside millions of ties](large-ties.md)
 - [Services below HTTP](service-layer.md)
 - [Keys that are reused for other events](idempotency-keys.md)

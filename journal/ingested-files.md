@@ -1,4 +1,4 @@
-# An ingested file is one load
+# When an ingested file is one load
 
 ## Problem
 
@@ -8,7 +8,7 @@ none, and doubled events. Two patches chose between those by the hour. Each caus
 
 ## Decision
 
-A file is one load, with the ids and the checks of `load`. The only difference is the copy that wins: the commit hides the load's rows that have a stored copy, in place of
+A file is one load, with the ids and the checks of `load`, unless [its ids decide every row](#files-with-a-common-id). The only difference is the copy that wins: the commit hides the load's rows that have a stored copy, in place of
 those copies. The rows of one load are never compared with each other by value, so no boundary of a batch matters.
 
 | Option | Why not |
@@ -31,9 +31,27 @@ Three million CSV rows with ids, a fifth of them of ten users, into one node. De
 | The same file again | 5.50, 5.66, 5.52 | 3.23, 2.61, 2.65 |
 | Standard input | 3.39, 3.28, 3.16 | 3.16, 3.36, 3.34 |
 
-## Costs
+## Costs of a load
 
 - Nothing of a file is visible before its commit, and its dropped rows are written to disk unless a whole run is dropped.
 - `ingest` is refused where `load` is. That includes a row with the `event_id` of a stored event if only one of the two has the key, which a batch drops.
 - `live_duplicates` does not count the dropped rows, so the command prints their number.
 - Release 0.5.0 recorded such files as a feed. Their series would be refused for 48 hours if its key is sometimes null, so that check has one exception.
+
+## Files with a common id
+
+The first version made every file a load. That was wrong for the feeds of small files with ids that 0.5.0 sent as batches: they
+[waited for bulk loads](bugs/bug-ingested-file-waits-for-bulk-load.md), [blocked a key](bugs/bug-ingested-files-block-key.md) and [could not be repeated](bugs/bug-ingest-advises-missing-option.md).
+
+Replicas compare two rows by value only if they share no kind of id. So a file is sent as batches if every row has an `event_id` or every row has the key, and the write history has
+no row that lacks that id near its times. A first pass decides that, and stops at the first row that rules it out. The catalog repeats the check of the history for each batch.
+
+| Option | Why not |
+|---|---|
+| Batches of a feed if every row has an id, as in 0.5.0 | It brings back two silent doublings: [beside a feed without ids](bugs/bug-ingested-file-counts-as-feed.md), and [of loaded rows with other values](bugs/bug-ingest-doubles-without-warning.md). |
+| Batches if every row has an id or the key, as in 0.5.0 | A row with only the key and a tie with only an `event_id` in a later batch are matched by value, and one is lost. |
+| Concurrent preparation of loads (not built) | It ends only the wait. |
+| **Batches that are recorded as a file's, if no id is ambiguous** | Chosen. |
+
+Such a file is parsed twice, as in 0.5.0, and a load is parsed twice up to its first row without an id. A load without ids that was probed before a batch and commits after it
+is matched by value, so a contradicting row of that batch counts twice without a warning.

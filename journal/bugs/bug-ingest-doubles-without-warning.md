@@ -6,7 +6,7 @@
 
 **Cause.** Those cases had a running feed's exemption from the refusal, but the warning covers only rows that are recorded as a feed's.
 
-**Fix.** A file is [one load](../ingested-files.md), so the replicas compare each of its rows with the stored ties before the commit. A first fix refused by the hour, also for other users, and
+**Fix.** A file in the hours of such rows is [one load](../ingested-files.md), so the replicas compare each of its rows with the stored ties before the commit. A first fix refused by the hour, also for other users, and
 missed loaded rows with only the key beside batches with only an `event_id`.
 
 **Test.** `identity/test_ingest_doubles_without_warning.py`.

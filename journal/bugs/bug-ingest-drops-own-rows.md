@@ -9,6 +9,6 @@
 **What the first fix got wrong.** It refused a file that had both kinds of rows in one hour before that bound, and so refused files of other users. It read the bound before
 the same commit raised it: after one ingested click with an id, a file of 200 clicks added 100. It also missed ties of a key-only and an id-only row in two batches (300 events for 400), and a load between the passes.
 
-**Fix.** A file is [one load](../ingested-files.md), whose rows are never compared with each other by value.
+**Fix.** A file without a common id is [one load](../ingested-files.md), whose rows are never compared with each other by value.
 
 **Test.** `identity/test_ingest_drops_own_rows.py`, and `ingest_mixed_file` in `test_true_events.py`.

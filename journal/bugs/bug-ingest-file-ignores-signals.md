@@ -6,7 +6,7 @@
 
 **Cause.** The load of its first pass installed signal handlers, on which the second pass did not wait.
 
-**Fix.** A file is [one load](../ingested-files.md), and has no second pass.
+**Fix.** A file is [either one load or live batches](../ingested-files.md), and only the load installs handlers.
 
 **Cost.** None.
 

@@ -7,6 +7,6 @@ The upgrade step names only a feed without ids, and the message advises a key, w
 
 **Cause.** The record of covered hours has one kind of id for a row, so a row with both counts as having only the key. A file with ids used to count as a feed.
 
-**Fix.** None yet.
+**Fix.** The record has a kind for rows with both ids, which is comparable to either. That also ends the refusal of `load`. The rows of 0.5.0 keep their kind.
 
 **Test.** `identity/test_ingest_refuses_rows_with_ids.py`.

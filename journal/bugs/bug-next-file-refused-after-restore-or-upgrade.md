@@ -6,7 +6,7 @@
 
 **Cause.** A backup did not record that a series of files was running. Release 0.5.0 recorded such files as a feed, with which a file is compared.
 
-**Fix.** A file is [one load](../ingested-files.md), which is compared with earlier files row by row, so no series needs a record. If each of its rows has an id or a key, it is not refused for
+**Fix.** [A file](../ingested-files.md) is compared with earlier files by its ids, or else row by row, so no series needs a record. If each of its rows has an id or a key, it is not refused for
 the hours of such live rows before the upgrade.
 
 **Test.** `identity/test_next_file_refused_after_move.py`.

@@ -4,11 +4,8 @@ import pytest
 
 from support.kafka_broker import count_events
 
-KEY_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="a row with the key counts as lacking its event_id")
-REREAD_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="the check of known files ignores their ids")
 
-
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=KEY_BUG), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 @pytest.mark.parametrize("is_file_first", [True, False])
 def test_file_and_feed_with_ids_are_both_accepted(cluster, is_file_first, has_trigger):
     """Steps: a file and standard input each have two clicks of their own user. The trigger is a null key in one row of each."""
@@ -26,7 +23,7 @@ def test_file_and_feed_with_ids_are_both_accepted(cluster, is_file_first, has_tr
     assert count_events(cluster) == 4
 
 
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=REREAD_BUG), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_rejected_row_is_added_with_corrected_option(cluster, has_trigger):
     """Steps: ingest a file with `--rejected-rows`, and again with an option that makes its second row valid.
 

@@ -133,15 +133,13 @@ class Model:
         """Return whether `write` is accepted. `stored_counts` decide only what the rules leave open."""
         rows = {(get_position(row), row_id): row for row, row_id in zip(write.rows, self.list_ids(write), strict=True)}
         times = {(row["timestamp"][:10], row["event_type"]) for row in write.rows}
-        if write.client in [*BULK_CLIENTS, "ingest_file"]:
+        if write.client in BULK_CLIENTS or (write.client == "ingest_file" and self.mode not in ID_COLUMNS):
             new_positions = {position for position, _ in rows.keys() - self.events.keys()}
             has_overlap = any(position in new_positions for position, _ in self.events)
             if self.mode == "undeclared" and new_positions and (has_overlap or times & self.live_times):
                 return False
             if any(self.has_partial_key(row, rows) for row in rows.values()):
                 return False
-            if write.client == "ingest_file":
-                rows = {identity: row for identity, row in rows.items() if identity not in self.events}
             self.events |= {identity: self.events.get(identity, {}) | row for identity, row in rows.items()}
             self.loaded_times |= times
         else:

@@ -12,8 +12,6 @@ from support.harness import Cluster, wait_until
 
 WRITER_COUNT = 4
 ATTEMPT_COUNT = 3
-LOAD_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="a store prepares one load at a time")
-KEY_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="each ingested file fails or restarts the key's scan")
 
 
 def write_history_file(cluster, row_count):
@@ -36,7 +34,7 @@ def list_loads(cluster):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=LOAD_BUG), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_small_ingest_commits_before_large_load(has_trigger):
     """Steps: ingest two clicks, one after the other, once a large load begins its commit. The trigger is that each is a file."""
     with Cluster(1) as cluster, ThreadPoolExecutor(1) as executor:
@@ -51,7 +49,7 @@ def test_small_ingest_commits_before_large_load(has_trigger):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=KEY_BUG), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_key_is_declared_beside_ingest(has_trigger):
     """Steps: declare a key while writers repeat `ingest`. The trigger is that they send files, and not standard input."""
     with Cluster(1) as cluster, ThreadPoolExecutor(WRITER_COUNT) as executor:

@@ -156,9 +156,22 @@ impl Client {
         body: Bytes,
         idempotency_key: Option<&str>,
     ) -> Result<Commit> {
+        self.send_file_events(dataset, content_type, body, idempotency_key, false).await
+    }
+
+    /// Like [`Self::send_events`]. With `is_from_file`, the rows are recorded as a file's, and do not count as a feed.
+    pub async fn send_file_events(
+        &self,
+        dataset: &str,
+        content_type: &str,
+        body: Bytes,
+        idempotency_key: Option<&str>,
+        is_from_file: bool,
+    ) -> Result<Commit> {
         let generate_key = || format!("{RETRY_KEY_PREFIX}{}", generate_idempotency_key());
         let key = idempotency_key.map_or_else(generate_key, str::to_owned);
         self.fetch((Method::POST, &["datasets", dataset, "events"]), |request| {
+            let request = request.query(&[("from_file", is_from_file.then_some(true))]);
             request.header(IDEMPOTENCY_KEY_HEADER, &key).header(CONTENT_TYPE, content_type).body(body.clone())
         })
         .await

@@ -299,7 +299,7 @@ impl Node {
     /// that `offsets` starts from, nothing commits and the error is `conflict`.
     pub async fn ingest_with_offsets(
         &self,
-        _ticket: IngestTicket,
+        ticket: IngestTicket,
         dataset: Arc<Dataset>,
         batches: Vec<EventBatch>,
         key: Option<BatchKey>,
@@ -314,7 +314,7 @@ impl Node {
         self.context.check_in_service()?;
         let event_count = batches.iter().map(|batch| batch.len() as u64).sum();
         let key = key.map_or(CommitKey::None, |key| key.bind(&dataset));
-        let rows = LiveRows::from_batches(&dataset, &batches)?;
+        let rows = LiveRows::from_batches(&dataset, &batches, ticket.is_from_file)?;
         let batch = AppendBatch { dataset_id: dataset.id, inputs: batches, key, offsets, rows: rows.clone() };
         let conflict = match self.log.append(&dataset, batch, new_columns).await? {
             OFFSET_CONFLICT => "the stored offsets differ from the batch's `from` offsets; read them again",

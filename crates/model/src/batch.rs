@@ -92,12 +92,12 @@ impl EventBatch {
         let columns: Option<Vec<_>> = key.get_names().iter().map(|name| self.find_property(name)).collect();
         let columns = columns.unwrap_or_default();
         move |row| {
-            if !columns.is_empty() && columns.iter().all(|column| column.has_value(row)) {
-                IdKind::Key
-            } else if self.event_ids.words[row] < IdColumn::GENERATED_TAG {
-                IdKind::EventId
-            } else {
-                IdKind::Generated
+            let has_key = !columns.is_empty() && columns.iter().all(|column| column.has_value(row));
+            match (has_key, self.event_ids.words[row] < IdColumn::GENERATED_TAG) {
+                (true, true) => IdKind::KeyAndEventId,
+                (true, false) => IdKind::Key,
+                (false, true) => IdKind::EventId,
+                (false, false) => IdKind::Generated,
             }
         }
     }

@@ -279,7 +279,7 @@ pub fn create_identity_hasher<'a>(batch: &'a EventBatch, key: &'a DeclaredKey) -
         match get_kind(row) {
             IdKind::Generated | IdKind::Assumed => None,
             IdKind::EventId => Some(hasher.hash_one((get_position(), batch.event_ids.get(row)))),
-            IdKind::Key => {
+            IdKind::Key | IdKind::KeyAndEventId => {
                 Some(key_columns.iter().map(|column| column.get(row)).fold(hasher.hash_one(get_position()), add_value))
             }
         }

@@ -41,7 +41,6 @@ pub struct Part {
     groups: BoxStream<'static, Result<Vec<EventBatch>>>,
     concurrency: usize,
     progress: ProgressBar,
-    pub is_empty: bool,
 }
 
 fn choose_concurrency(thread_count: Option<NonZeroUsize>) -> usize {
@@ -81,8 +80,8 @@ impl Part {
     ) -> Result<Self> {
         let mut groups = group_into_slices(batches).fuse().boxed();
         let first_group = groups.next().await.transpose()?;
-        let (concurrency, is_empty) = (choose_concurrency(thread_count), first_group.is_none());
-        Ok(Self { groups: stream::iter(first_group.map(Ok)).chain(groups).boxed(), concurrency, progress, is_empty })
+        let concurrency = choose_concurrency(thread_count);
+        Ok(Self { groups: stream::iter(first_group.map(Ok)).chain(groups).boxed(), concurrency, progress })
     }
 
     /// Stages every slice and then, if `before_finishing` succeeds, adds them to the load as part `number`.

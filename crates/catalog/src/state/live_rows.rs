@@ -1,16 +1,18 @@
 //! Checks the rows of a live batch against its dataset, and adds them to the [`WriteHistory`], in the command that commits them.
 //!
 //! Invariant: what the entry node knew of the dataset decides nothing. A batch that it has read under another key or other parse
-//! settings is void, and so is one that starts a feed beside loaded rows that it may repeat.
+//! settings is void, and so is one that starts a feed beside loaded rows that it may repeat. A batch of a file is void beside any
+//! rows that it may repeat.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use userseq_model::{
-    Coverage, Error, EventBatch, ParseSettings, Timestamp, WriteHistory, create_ambiguity_error, describe_ambiguity,
+    Coverage, Error, EventBatch, MAX_LATENESS, ParseSettings, Timestamp, WriteHistory, create_ambiguity_error,
+    describe_ambiguity,
 };
 
-use super::write_histories::{MAX_LATENESS, describe_respelling};
+use super::write_histories::describe_respelling;
 use super::{CatalogState, Dataset, DatasetId, Sequence};
 
 /// The reply for a batch that is void because [`CatalogState::check_live_rows`] fails. No commit has this sequence.
@@ -37,26 +39,30 @@ pub struct LiveRows {
     has_key: bool,
     /// The stored settings on which their values depend, if there are any.
     pub settings: Option<Box<ParseSettings>>,
+    /// Whether they are from a file, and so do not count as a feed.
+    is_from_file: bool,
     /// Their greatest timestamp, if any has a [float id](EventBatch::has_float_ids).
     latest_float_id_time: Option<Timestamp>,
 }
 
 impl LiveRows {
     /// Describes `batches`, which were read for `dataset`.
-    pub fn from_batches(dataset: &Dataset, batches: &[EventBatch]) -> Result<Self, Error> {
+    pub fn from_batches(dataset: &Dataset, batches: &[EventBatch], is_from_file: bool) -> Result<Self, Error> {
         let (key, settings) = (&dataset.identity.key, EventBatch::join_parse_settings(batches)?);
         let find_latest_time = || batches.iter().flat_map(|batch| &batch.timestamps).max().copied();
         Ok(Self {
             coverage: Coverage::from_batches(batches, key),
             has_key: !key.is_empty(),
             settings: (!settings.is_empty()).then(|| settings.into()),
+            is_from_file,
             latest_float_id_time: batches.iter().any(EventBatch::has_float_ids).then(find_latest_time).flatten(),
         })
     }
 
     /// Adds the rows of `other` if they were read in the same way, and returns whether they were.
     pub fn try_merge(&mut self, other: &Self) -> bool {
-        let is_equal = (self.has_key, &self.settings) == (other.has_key, &other.settings);
+        let is_equal =
+            (self.has_key, &self.settings, self.is_from_file) == (other.has_key, &other.settings, other.is_from_file);
         if is_equal {
             self.coverage.merge(&other.coverage);
             self.latest_float_id_time = self.latest_float_id_time.max(other.latest_float_id_time);
@@ -89,30 +95,45 @@ impl CatalogState {
         let (Ok(dataset), Some(writes)) = (self.get_dataset_by_id(dataset_id), self.find_writes(dataset_id)) else {
             return false;
         };
-        let has_rows = |history: &WriteHistory| history.live.covers(&rows.coverage);
+        let has_rows = |history: &WriteHistory| {
+            if rows.is_from_file { &history.loaded } else { &history.live }.covers(&rows.coverage)
+        };
         !rows.is_stale(dataset)
             && has_rows(&writes.history)
-            && self.has_recent_feed(dataset_id, FEED_TIME_PRECISION)
+            && match rows.is_from_file {
+                true => self.check_live_rows(dataset, rows, []).is_ok(),
+                false => self.has_recent_feed(dataset_id, FEED_TIME_PRECISION),
+            }
             && self.find_loaded_overlap_end(dataset, &rows.coverage) <= dataset.get_loaded_until()
             && self.iter_open_replacements(dataset_id).all(|(_, replacement)| has_rows(&replacement.later_writes))
     }
 
-    /// Fails if `rows` would start a feed that may repeat stored rows. `type_names` serve the message.
+    /// Fails if `rows` may repeat stored rows, and are from a file or would start a feed. `type_names` serve the message.
     pub fn check_live_rows<'a>(
         &self,
         dataset: &Dataset,
         rows: &LiveRows,
         type_names: impl IntoIterator<Item = &'a str>,
     ) -> Result<(), Error> {
-        if dataset.identity.append || self.has_running_feed(dataset.id) {
+        if dataset.identity.append {
             return Ok(());
         }
-        if let Some(end) = self.get_write_history(dataset.id).respelled_until
+        let history = self.get_write_history(dataset.id);
+        if let Some(end) = history.respelled_until.filter(|_| !self.has_running_feed(dataset.id))
             && rows.latest_float_id_time.is_some_and(|time| time < end)
         {
             return Err(create_ambiguity_error(&dataset.name, describe_respelling(end)));
         }
-        self.check_first_batch(dataset, &rows.coverage, type_names)
+        if !rows.is_from_file {
+            return self.check_first_batch(dataset, &rows.coverage, type_names);
+        }
+        let Some(stored_rows) = history.find_rows_ambiguous_with_file(&rows.coverage) else { return Ok(()) };
+        let problem = format!(
+            "this file may repeat the {} that were written while it was read or sent: one side has rows without an event_id. \
+             Repeat the command, which then checks the file as one load",
+            stored_rows.describe(type_names)
+        );
+        Err(create_ambiguity_error(&dataset.name, problem))
     }
 
     /// Fails if live rows with `coverage` may repeat loaded ones, unless a feed is running.
@@ -158,7 +179,8 @@ impl CatalogState {
     /// Adds `rows`, which are about to commit, to the history of their dataset.
     pub(super) fn record_live_rows(&mut self, dataset_id: DatasetId, rows: &LiveRows) {
         if !self.has_live_rows(dataset_id, rows) {
-            let history = WriteHistory { live: rows.coverage.clone(), ..WriteHistory::default() };
+            let mut history = WriteHistory::default();
+            if rows.is_from_file { &mut history.loaded } else { &mut history.live }.merge(&rows.coverage);
             self.extend_history(dataset_id, &history);
             self.extend_open_replacements(dataset_id, &history);
         }
@@ -167,7 +189,8 @@ impl CatalogState {
     /// Returns the warning of a dataset whose running feed has reached the times of loaded rows. This state may lack `new_rows`.
     pub fn describe_feed_overlap(&self, dataset: &Dataset, new_rows: Option<&LiveRows>) -> Option<String> {
         let history = &self.find_writes(dataset.id).filter(|_| !dataset.identity.append)?.history;
-        let mut coverages = std::iter::once(&history.live).chain(new_rows.map(|rows| &rows.coverage));
+        let new_coverage = new_rows.filter(|rows| !rows.is_from_file).map(|rows| &rows.coverage);
+        let mut coverages = std::iter::once(&history.live).chain(new_coverage);
         let problem = format!(
             "some {} may count twice if their values differ: they came both from a feed and from files, and one side has rows \
              without an event_id",

@@ -14,7 +14,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use userseq_model::query::UNBOUNDED_RANGE;
 use userseq_model::{
-    Coverage, DeletionFilter, Error, ErrorCode, IdentityDeclaration, MICROS_PER_DAY, Timestamp, WriteHistory,
+    Coverage, DeletionFilter, Error, ErrorCode, IdentityDeclaration, MAX_LATENESS, Timestamp, WriteHistory,
     create_ambiguity_error, describe_range, format_timestamp,
 };
 
@@ -24,8 +24,8 @@ use super::{
 };
 use crate::Rejection;
 
-/// A feed's events may be this late, so a file within this distance of its times may have the same events.
-pub(super) const MAX_LATENESS: i64 = 2 * MICROS_PER_DAY;
+/// It names the command, since `userseq ingest` gets the same refusals and lacks the option.
+const REREAD_OPTION: &str = "`userseq load --allow-reread` (allow_reread in HTTP)";
 
 /// The committed writes of a dataset.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -135,7 +135,7 @@ impl CatalogState {
         if let Some(end) = history.respelled_until.filter(|_| !check.allows_reread)
             && load_history.first_float_id_time.is_some_and(|time| time < end)
         {
-            let problem = format!("{}; --allow-reread (allow_reread in HTTP) loads them", describe_respelling(end));
+            let problem = format!("{}; {REREAD_OPTION} loads them", describe_respelling(end));
             return Err(create_ambiguity_error(&dataset.name, problem));
         }
         let mut feed_rows = history.live.clone();
@@ -342,9 +342,9 @@ impl CatalogState {
 fn create_reread_error(dataset: &str, range: &Range<Timestamp>, may_overwrite: bool) -> Error {
     let alternative = match may_overwrite {
         true => {
-            "load only the rows that the dataset lacks: rows without an event_id could overwrite the events of other rows"
+            "load only the rows that the dataset lacks: rows without an event_id could overwrite the events of other rows".to_owned()
         }
-        false => "keep them beside the new ones with --allow-reread (allow_reread in HTTP)",
+        false => format!("keep them beside the new ones with {REREAD_OPTION}"),
     };
     let message = format!(
         "a file of this load was loaded before with other settings, which rejected other rows or gave them other users, \

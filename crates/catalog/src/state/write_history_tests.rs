@@ -49,7 +49,7 @@ impl Fixture {
     }
 
     fn describe_rows(&self, days: impl IntoIterator<Item = i64>) -> LiveRows {
-        LiveRows::from_batches(&self.get_dataset(), &[create_batch(days, true)]).unwrap()
+        LiveRows::from_batches(&self.get_dataset(), &[create_batch(days, true)], false).unwrap()
     }
 
     /// Returns the commit of a segment with one batch for each of `rows`.

@@ -29,26 +29,50 @@ pub struct Coverage(BTreeMap<u64, TypeCoverage>);
 pub enum IdKind {
     /// Only a generated id.
     Generated,
-    /// An `event_id`.
+    /// Only an `event_id`.
     EventId,
-    /// The declared key.
+    /// Only the declared key. Release 0.5.0 also gave this kind to the rows of [`Self::KeyAndEventId`].
     Key,
     /// The row was written before the key was declared, and has both that and an `event_id`. Release 0.5.0 assumed that of all.
     Assumed,
+    /// The declared key and an `event_id`.
+    KeyAndEventId,
 }
 
 impl IdKind {
-    const ALL: [Self; 4] = [Self::Generated, Self::EventId, Self::Key, Self::Assumed];
+    const ALL: [Self; 5] = [Self::Generated, Self::EventId, Self::Key, Self::Assumed, Self::KeyAndEventId];
 
     /// Returns whether rows of the two kinds are recognised as one event if they come from different sources.
     fn is_comparable_to(self, other: Self) -> bool {
-        ![self, other].contains(&Self::Generated) && (self == other || [self, other].contains(&Self::Assumed))
+        use IdKind::*;
+        !matches!((self, other), (Generated, _) | (_, Generated) | (EventId, Key) | (Key, EventId))
+    }
+
+    /// Returns whether the identities of rows of the two kinds are formed from the same id.
+    fn has_identity_of(self, other: Self) -> bool {
+        use IdKind::*;
+        matches!((self, other), (EventId, EventId) | (Key | KeyAndEventId, Key | KeyAndEventId))
     }
 }
 
 /// The times of the rows of each [`IdKind`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<TimeIntervals>", into = "Vec<TimeIntervals>")]
 struct TypeCoverage([TimeIntervals; IdKind::ALL.len()]);
+
+/// Release 0.5.0 stored four kinds.
+impl From<Vec<TimeIntervals>> for TypeCoverage {
+    fn from(times: Vec<TimeIntervals>) -> Self {
+        let mut times = times.into_iter();
+        Self(std::array::from_fn(|_| times.next().unwrap_or_default()))
+    }
+}
+
+impl From<TypeCoverage> for Vec<TimeIntervals> {
+    fn from(entry: TypeCoverage) -> Self {
+        entry.0.into()
+    }
+}
 
 impl TypeCoverage {
     fn is_empty(&self) -> bool {
@@ -123,9 +147,16 @@ impl Coverage {
 
     /// Returns whether a row may have neither an `event_id` nor a key.
     pub fn has_generated_ids(&self) -> bool {
-        self.0
-            .values()
-            .any(|entry| [IdKind::Generated, IdKind::Assumed].iter().any(|kind| !entry.0[*kind as usize].is_empty()))
+        self.has_kind(IdKind::Generated) || self.has_kind(IdKind::Assumed)
+    }
+
+    /// Returns whether every row has an `event_id`, or every row has the key. Replicas never compare two such rows by value.
+    pub fn has_common_id(&self) -> bool {
+        !(self.has_generated_ids() || (self.has_kind(IdKind::EventId) && self.has_kind(IdKind::Key)))
+    }
+
+    fn has_kind(&self, kind: IdKind) -> bool {
+        self.0.values().any(|entry| !entry.0[kind as usize].is_empty())
     }
 
     /// Returns the rows that have neither an `event_id` nor a key.
@@ -192,8 +223,7 @@ impl Coverage {
 
     /// Returns the earlier of the ends of the two, if they share an hour of a type in which one may lack the other's id.
     pub fn find_overlap_end(&self, other: &Self) -> Option<Timestamp> {
-        let is_comparable = |kind, other_kind| kind == other_kind && matches!(kind, IdKind::EventId | IdKind::Key);
-        other.find_nearby_rows(self, 0, is_comparable).and_then(|_| self.get_end().min(other.get_end()))
+        other.find_nearby_rows(self, 0, IdKind::has_identity_of).and_then(|_| self.get_end().min(other.get_end()))
     }
 
     /// Returns a time after all rows.
@@ -246,7 +276,7 @@ impl Coverage {
 
     /// Counts every row as one with an id.
     pub(super) fn assume_ids(&mut self) {
-        for TypeCoverage([other_kinds @ .., assumed]) in self.0.values_mut() {
+        for TypeCoverage([other_kinds @ .., assumed, _key_and_event_id]) in self.0.values_mut() {
             other_kinds.iter_mut().for_each(|times| assumed.merge(&std::mem::take(times)));
         }
     }
@@ -290,6 +320,19 @@ mod tests {
         let mut stored = create_coverage(&[("click", 0, None), ("click", 1, None), ("view", 1, None)]);
         stored.apply_key(&create_coverage(&[("click", 0, None), ("view", 0, None)]));
         assert_eq!(stored, create_coverage(&[("click", 0, None), ("click", 1, Some(1)), ("view", 1, Some(1))]));
+    }
+
+    #[test]
+    fn a_row_with_both_ids_is_comparable_to_one_with_either() {
+        let create_row = |kind| {
+            let mut coverage = Coverage::default();
+            coverage.insert_row(1, kind, 0);
+            coverage
+        };
+        let is_ambiguous = |kind, other| create_row(kind).find_ambiguous_rows(&create_row(other), 0).is_some();
+        let outcomes = IdKind::ALL.map(|kind| is_ambiguous(IdKind::KeyAndEventId, kind));
+        assert_eq!(outcomes, [true, false, false, false, false]);
+        assert!(is_ambiguous(IdKind::Key, IdKind::EventId));
     }
 
     #[test]

@@ -13,17 +13,19 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::coverage::{AmbiguousRows, Coverage, IdKind, hash_event_type};
-use crate::{DeclaredKey, EventBatch, IdScheme, LegacyIds, SourceId, Timestamp};
+use crate::{DeclaredKey, EventBatch, IdScheme, LegacyIds, MICROS_PER_DAY, SourceId, Timestamp};
 
+/// A feed's events may be this late, so a file within this distance of its times may have the same events.
+pub const MAX_LATENESS: i64 = 2 * MICROS_PER_DAY;
 /// Beyond this number, the files with the oldest events are forgotten.
 const MAX_FILE_COUNT: usize = 10_000;
 
 /// The writes of a dataset, of a load or of a part.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteHistory {
-    /// The rows of bulk loads.
+    /// The rows of bulk loads, and of the files that `userseq ingest` has sent as live batches.
     pub loaded: Coverage,
-    /// The rows of live batches.
+    /// The rows of the other live batches.
     pub live: Coverage,
     /// What each file was read as.
     pub files: BTreeMap<SourceId, FileDigest>,
@@ -130,6 +132,11 @@ impl WriteHistory {
             .files
             .iter()
             .find_map(|(source, digest)| self.files.get(source).filter(|known| known.differs_from(digest)))
+    }
+
+    /// Returns rows that those of a file, which has `coverage`, may repeat under other ids. Only a load is checked against them.
+    pub fn find_rows_ambiguous_with_file(&self, coverage: &Coverage) -> Option<AmbiguousRows> {
+        self.loaded.find_ambiguous_rows(coverage, 0).or_else(|| self.live.find_ambiguous_rows(coverage, MAX_LATENESS))
     }
 
     /// Returns the `loaded_until` for a restored part that has the rows `restored`, if this is the history in its backup. The rows

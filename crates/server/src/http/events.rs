@@ -30,6 +30,9 @@ pub(super) struct BatchParameters {
     /// Adds the columns that the dataset lacks in every spelling of their names.
     #[serde(default)]
     add_columns: bool,
+    /// Records the rows as a file's, and not as a feed's. It serves `userseq ingest`, and is no stable interface.
+    #[serde(default)]
+    from_file: bool,
 }
 
 /// Commits one live batch of CSV, NDJSON, Arrow or Parquet atomically.
@@ -49,7 +52,7 @@ pub(super) async fn commit_events(
     State(api): ApiState,
     access: DatasetAccess,
     IdempotencyKey(idempotency_key): IdempotencyKey,
-    QueryString(BatchParameters { add_columns }): QueryString<BatchParameters>,
+    QueryString(BatchParameters { add_columns, from_file }): QueryString<BatchParameters>,
     QueryString(parse_options): QueryString<ParseOptions>,
     headers: HeaderMap,
     RequestBody(body): RequestBody,
@@ -59,6 +62,7 @@ pub(super) async fn commit_events(
         offsets: parse_offsets_header(&headers)?,
         adds_columns: add_columns,
         parse_options,
+        is_from_file: from_file,
     };
     let reply = api.writes.commit_batch(&access.principal, &access.name, request, body).await?;
     api.metrics.record_live_events(reply.outcome.event_count);

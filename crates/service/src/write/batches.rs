@@ -28,6 +28,8 @@ pub struct BatchRequest {
     pub adds_columns: bool,
     /// Overrides the dataset's parse settings.
     pub parse_options: ParseOptions,
+    /// Whether the rows are recorded as a file's, and do not count as a feed.
+    pub is_from_file: bool,
 }
 
 /// A request, and its body.
@@ -80,7 +82,8 @@ impl WriteService {
         extended_dataset: Arc<Dataset>,
         batch: &LiveBatch,
     ) -> Result<ReadReport<Commit>> {
-        let ticket = self.node.issue_ingest_ticket()?;
+        let mut ticket = self.node.issue_ingest_ticket()?;
+        ticket.is_from_file = batch.request.is_from_file;
         let (body, key, mut reply) =
             self.parse_batch(Arc::clone(&extended_dataset), batch, batch.request.parse_options).await?;
         let Dataset { name, identity, schema, .. } = &*dataset;

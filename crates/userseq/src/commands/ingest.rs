@@ -2,9 +2,9 @@
 //!
 //! Invariant: the first copy of an event wins, so no stored event changes.
 //!
-//! A file is one bulk load that keeps the stored events, and so has the ids and the checks of `userseq load`. Standard input is
-//! sent in live batches, one after another. Each holds the rows that arrived during the previous commit: a slow stream is sent at
-//! once, and a fast one in large batches.
+//! Standard input is sent in live batches, one after another. Each holds the rows that arrived during the previous commit: a slow
+//! stream is sent at once, and a fast one in large batches. So is a file whose ids decide which of its rows are new. Any other file
+//! is one bulk load that keeps the stored events, and so has the checks of `userseq load` (`journal/ingested-files.md`).
 
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver};
@@ -18,14 +18,17 @@ use serde::Serialize;
 use userseq_client::Client;
 use userseq_client::wire::{DatasetDefinition, LoadCounts, LoadRequest, ReadReport};
 use userseq_formats::{
-    BatchGroup, Format, ReadOptions, Units, assign_stream_ids, encode_live_body, open_inputs, read_stream,
+    BatchGroup, Format, Input, ReadOptions, Units, assign_stream_ids, encode_live_body, open_inputs, read_stream,
 };
 use userseq_loader::Loader;
-use userseq_model::{ConflictPolicy, EventBatch, IdScheme, Schema};
+use userseq_model::{ConflictPolicy, Coverage, EventBatch, IdScheme, Schema};
 
 use super::export::print_warning;
 use crate::connection::{ClientArguments, find_schema, wait_until_visible};
-use crate::inputs::{InputArguments, extend_schema, warn_of_absent_columns};
+use crate::inputs::{
+    InputArguments, count_cores, extend_schema, parse_indexed_inputs, parse_inputs, start_input_bar,
+    warn_of_absent_columns,
+};
 use crate::output::print_json;
 use crate::progress::start_spinner;
 use crate::render::format_count;
@@ -43,8 +46,7 @@ const MAX_STREAM_MEMORY_ROW_COUNT: usize = 7 << 18;
 pub struct IngestArguments {
     /// The name of an existing dataset
     dataset: String,
-    /// The events. A file or directory is committed as one load that replaces no stored event; standard input is sent as it
-    /// arrives
+    /// The events. A file or directory is validated before any of it is committed; standard input is sent as it arrives
     #[arg(default_value = "-")]
     file: PathBuf,
     /// Add the columns of the file that the dataset lacks to it
@@ -73,14 +75,18 @@ impl IngestArguments {
             format!("dataset {:?} does not exist; `userseq load` or `userseq dataset put` creates it", self.dataset)
         })?;
         let options = self.input.create_read_options()?.adapt_to_schema(&schema);
-        let summary = match self.file == Path::new("-") {
+        let summary = match self.reads_standard_input() {
             true => self.send_stream(&client, schema, &options).await?,
-            false => self.load_files(&client, schema, &options).await?,
+            false => self.send_files(&client, schema, &options).await?,
         };
         if let Some(sequence) = summary.sequence {
             wait_until_visible(&client, sequence).await;
         }
         print_json(&ReadReport { rounded_value_count: summary.rounded_value_count, outcome: summary })
+    }
+
+    fn reads_standard_input(&self) -> bool {
+        self.file == Path::new("-")
     }
 
     async fn send_stream(&self, client: &Client, schema: Schema, options: &ReadOptions) -> Result<Summary> {
@@ -97,31 +103,72 @@ impl IngestArguments {
             parse_options.check_live_rows((&dataset, &identity), &schema.parsing, std::slice::from_ref(&batch))?;
             assign_ids(batch)
         };
-        let (batches, mut summary) = (start_reader(units, prepare_batch, progress.clone()), Summary::default());
-        let outcome = send_batches(client, &self.dataset, batches, &mut summary, progress).await;
-        self.input.report_rejected_rows(options)?;
-        outcome.with_context(|| {
-            format!("stopped after {} events; sending the same input again adds no duplicates", summary.event_count)
-        })?;
+        let batches = start_reader(units, prepare_batch, progress.clone());
+        let summary = self.send_live_rows(client, batches, options, progress).await?;
         let describe_commits = || format!("{} events were committed", summary.event_count);
         options.check_stream_columns("standard input").with_context(describe_commits)?;
         Ok(summary)
     }
 
-    async fn load_files(&self, client: &Client, mut schema: Schema, options: &ReadOptions) -> Result<Summary> {
-        let (dataset, source) = (&self.dataset, FileArguments { files: vec![self.file.clone()], threads: None });
-        let inputs = open_inputs(&source.files, options)?;
+    async fn send_files(&self, client: &Client, mut schema: Schema, options: &ReadOptions) -> Result<Summary> {
+        let inputs = open_inputs(std::slice::from_ref(&self.file), options)?;
         if self.add_columns {
             schema = extend_schema(schema, &inputs)?;
         }
-        let (part, definition) = (source.read_part(inputs, &schema).await?, DatasetDefinition::from_schema(&schema));
-        if part.is_empty {
-            self.input.report_rejected_rows(options)?;
-            if self.add_columns {
-                client.add_columns(dataset, &definition).await?;
-            }
-            return Ok(Summary::default());
+        if self.needs_load(client, &inputs, &schema).await? {
+            return self.load_files(client, inputs, &schema, options).await;
         }
+        if self.add_columns {
+            client.add_columns(&self.dataset, &DatasetDefinition::from_schema(&schema)).await?;
+        }
+        let progress = start_input_bar("Sending", &inputs);
+        let mut parsed_batches = parse_inputs(inputs, schema, count_cores(), progress.clone());
+        let (sender, batches) = mpsc::sync_channel(QUEUED_BATCH_COUNT);
+        thread::spawn(move || parsed_batches.try_for_each(|batch| sender.send(batch).ok()));
+        self.send_live_rows(client, batches, options, progress).await
+    }
+
+    /// Returns whether a row of `inputs` may repeat another one, or a stored event, under another id. If not, all rows are valid.
+    async fn needs_load(&self, client: &Client, inputs: &[Input], schema: &Schema) -> Result<bool> {
+        let identity = client.get_dataset(&self.dataset).await?.identity;
+        let (mut coverage, progress) = (Coverage::default(), start_input_bar("Validating", inputs));
+        let inputs = inputs.iter().map(Input::without_rejected_row_output).collect();
+        for (_, batch) in parse_indexed_inputs(inputs, schema.clone(), count_cores(), progress.clone()) {
+            coverage.merge(&Coverage::from_batches(&[batch?], &identity.key));
+            if !coverage.has_common_id() {
+                progress.finish_and_clear();
+                return Ok(true);
+            }
+        }
+        Ok(!identity.append
+            && client.get_write_history(&self.dataset).await?.find_rows_ambiguous_with_file(&coverage).is_some())
+    }
+
+    async fn send_live_rows(
+        &self,
+        client: &Client,
+        batches: Receiver<Result<EventBatch>>,
+        options: &ReadOptions,
+        progress: ProgressBar,
+    ) -> Result<Summary> {
+        let (mut summary, is_from_file) = (Summary::default(), !self.reads_standard_input());
+        let outcome = send_batches(client, &self.dataset, is_from_file, batches, &mut summary, progress).await;
+        self.input.report_rejected_rows(options)?;
+        outcome.with_context(|| {
+            format!("stopped after {} events; sending the same input again adds no duplicates", summary.event_count)
+        })?;
+        Ok(summary)
+    }
+
+    async fn load_files(
+        &self,
+        client: &Client,
+        inputs: Vec<Input>,
+        schema: &Schema,
+        options: &ReadOptions,
+    ) -> Result<Summary> {
+        let (dataset, source) = (&self.dataset, FileArguments { files: vec![self.file.clone()], threads: None });
+        let (part, definition) = (source.read_part(inputs, schema).await?, DatasetDefinition::from_schema(schema));
         let request = LoadRequest { dataset: Some(definition), keep_stored_events: true, ..LoadRequest::default() };
         let loader =
             Loader { client, dataset, load_id: client.begin_load_with(dataset, None, &request).await?.load_id };
@@ -189,6 +236,7 @@ fn start_reader(
 async fn send_batches(
     client: &Client,
     dataset: &str,
+    is_from_file: bool,
     batches: Receiver<Result<EventBatch>>,
     summary: &mut Summary,
     progress: ProgressBar,
@@ -205,7 +253,10 @@ async fn send_batches(
     let mut has_warned = false;
     while let Some(body) = bodies.recv().await {
         let (body, batches) = body?;
-        let commit = client.send_events(dataset, Format::Arrow.content_type(), body, None).await?;
+        if batches.iter().all(EventBatch::is_empty) {
+            continue;
+        }
+        let commit = client.send_file_events(dataset, Format::Arrow.content_type(), body, None, is_from_file).await?;
         if let Some(warning) = commit.identity_warning.filter(|_| !std::mem::replace(&mut has_warned, true)) {
             print_warning(&warning);
         }

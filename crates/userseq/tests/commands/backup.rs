@@ -44,12 +44,12 @@ fn backup_under_live_load_restores_into_a_cluster_of_another_size() {
     source.run("dataset time-to-live ads 36500d --yes");
     // The first batch gives the dataset a parse setting, which the backup must have too.
     source.write_file("live.csv", format_purchases(&[(0, "1.5")]));
-    source.send_live_rows("ads", "live.csv");
+    source.run("ingest ads live.csv");
     let (backup, expected_answers) = std::thread::scope(|scope| {
         scope.spawn(|| {
             for id in (0..200).take_while(|_| !is_done.load(Ordering::Relaxed)) {
                 source.write_file("live.csv", format_purchases(&[(id, "1.5")]));
-                source.send_live_rows("ads", "live.csv");
+                source.run("ingest ads live.csv");
             }
         });
         let backup = source.run_json("backup ads backups/first --file-events 500");

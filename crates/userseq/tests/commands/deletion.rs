@@ -84,6 +84,11 @@ fn format_clicks(clicks: &[(&str, &str)]) -> String {
     rows.fold("user_id,timestamp,event_type,page\n".to_owned(), |text, row| text + &row)
 }
 
+/// The click has an `event_id`, so `ingest` sends it as a live batch.
+fn format_live_click(time: &str, page: &str) -> String {
+    format!("user_id,timestamp,event_type,page,event_id\n{page}-user,2026-11-{time}:00:00,click,{page},1\n")
+}
+
 fn list_pages(shell: &Shell) -> String {
     let rows = shell.query_rows("ads", json!({"type": "count", "breakdown": ["page"]}));
     let repeat_page = |row: &Value| row["group"][0].as_str().unwrap().repeat(row["events"].as_u64().unwrap() as usize);
@@ -106,7 +111,7 @@ fn a_load_replaces_the_events_that_its_range_had_when_it_began() {
     assert_eq!(list_pages(&shell), "acde");
 
     shell.run(&format!("load-begin ads --idempotency-key day {day} --yes"));
-    shell.write_file("late.csv", format_clicks(&[("02T05", "f")]));
+    shell.write_file("late.csv", format_live_click("02T05", "f"));
     shell.run("ingest ads late.csv");
     shell.run("dataset compact ads");
     assert_contains(
@@ -136,7 +141,7 @@ fn an_erasure_takes_a_range_and_a_matcher() {
 fn a_replacement_keeps_the_events_that_commit_while_it_reads_its_input() {
     let shell = Shell::start_cluster(1);
     shell.write_file("old.csv", format_clicks(&[("02T00", "a")]));
-    shell.write_file("late.csv", format_clicks(&[("02T05", "b")]));
+    shell.write_file("late.csv", format_live_click("02T05", "b"));
     shell.run("load ads old.csv");
     let mut loader = shell.spawn("load ads - --replace-from 2026-11-02 --replace-to 2026-11-03 --yes");
     let mut input = loader.stdin.take().unwrap();

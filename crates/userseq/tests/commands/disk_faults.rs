@@ -83,7 +83,7 @@ fn a_node_that_ran_out_of_descriptors_resumes_unaided() {
     wait_until("the node has restarted", || Ok(read_environment() != first_environment)).unwrap();
 
     shell.write_file("third.csv", format_purchases(&[(3, "2")]));
-    shell.send_live_rows("ads --retry-timeout 120s", "third.csv");
+    shell.run("ingest ads third.csv --retry-timeout 120s");
     assert_eq!(shell.count_events("ads"), 3);
 }
 

@@ -112,7 +112,7 @@ fn a_rolling_restart_under_load_fails_no_query() {
     let send_batch = || {
         let id = u32::try_from(batch_count.load(Ordering::SeqCst)).unwrap();
         shell.write_file("batch.csv", format_purchases(&[(id, "1.5")]));
-        shell.send_live_rows("ads --retry-timeout 120s", "batch.csv");
+        shell.run("ingest ads batch.csv --retry-timeout 120s");
         batch_count.fetch_add(1, Ordering::SeqCst);
     };
     let run_query = || {

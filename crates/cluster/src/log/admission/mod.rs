@@ -21,7 +21,10 @@ use crate::context::Context;
 
 /// Shows that the replicas had room for one more live batch. It is issued before the batch is parsed.
 #[derive(Debug)]
-pub struct IngestTicket(());
+pub struct IngestTicket {
+    /// Whether the rows of the batch are recorded as a file's, and do not count as a feed.
+    pub is_from_file: bool,
+}
 
 pub(super) struct Admission {
     context: Arc<Context>,
@@ -76,7 +79,7 @@ impl Admission {
             let message = format!("the replicas are {lag_seconds:.0} s and {event_count} events behind the log");
             return Err(Error::new(ErrorCode::Overloaded, message));
         }
-        self.pending.lock().check_delay().map(|()| IngestTicket(()))
+        self.pending.lock().check_delay().map(|()| IngestTicket { is_from_file: false })
     }
 
     /// Reserves room for a batch.
