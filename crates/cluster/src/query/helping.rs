@@ -18,7 +18,7 @@ const UNCACHED_COST_FACTOR: f64 = 5.0;
 const UNPROJECTED_COST_FACTOR: f64 = 12.0;
 /// Such users move once the straggler is late by this many times what they would add to the helper's own scan.
 const MIN_LATENESS_FACTOR: f64 = 2.0;
-/// Takeovers that read from disk get at most this fraction of a helper's time, after a burst of [`MAX_COLD_SECONDS`].
+/// Takeovers and hedges that read from disk get at most this fraction of a busy node's time, after a burst of [`MAX_COLD_SECONDS`].
 const MAX_COLD_FRACTION: f64 = 0.02;
 const MAX_COLD_SECONDS: f64 = 0.4;
 /// A scan that has waited for the disk for this fraction of its time was not cached either.
@@ -58,7 +58,7 @@ pub(super) struct ScanHistory {
     /// The cache's count of displaced bytes at each change within the last period, and before the first of those.
     displacements: VecDeque<(Instant, u64)>,
     earlier_displaced_bytes: u64,
-    /// When the takeovers that have read from disk will be within their fraction of the time.
+    /// When the takeovers and hedges that have read from disk will be within their fraction of the time.
     cold_debt_end: Option<Instant>,
 }
 
@@ -86,9 +86,17 @@ impl ScanHistory {
         displaced_bytes.saturating_sub(self.earlier_displaced_bytes) > (capacity_bytes / MAX_DISPLACED_DIVISOR) as u64
     }
 
-    pub fn charge_cold_takeover(&mut self, seconds: f64) {
+    /// The debt is bounded, so that the budget returns soon after an idle node has served many hedges.
+    pub fn charge_cold_scan(&mut self, seconds: f64) {
+        let get_duration = |seconds| Duration::from_secs_f64(seconds / MAX_COLD_FRACTION);
         let start = self.cold_debt_end.map_or(Instant::now(), |end| end.max(Instant::now()));
-        self.cold_debt_end = Some(start + Duration::from_secs_f64(seconds.min(MAX_COLD_SECONDS) / MAX_COLD_FRACTION));
+        self.cold_debt_end =
+            Some((start + get_duration(seconds)).min(Instant::now() + get_duration(2.0 * MAX_COLD_SECONDS)));
+    }
+
+    pub fn has_cold_budget(&self) -> bool {
+        let debt = self.cold_debt_end.map_or(Duration::ZERO, |end| end.saturating_duration_since(Instant::now()));
+        debt.as_secs_f64() * MAX_COLD_FRACTION < MAX_COLD_SECONDS
     }
 
     fn find_scan(&self, order_time: Duration) -> Option<&FinishedScan> {
@@ -114,9 +122,8 @@ impl ScanHistory {
             false if scan.disk_seconds >= MIN_UNCACHED_DISK_FRACTION * scan.seconds => 1.0,
             false => UNCACHED_COST_FACTOR,
         };
-        let debt = self.cold_debt_end.map_or(Duration::ZERO, |end| end.saturating_duration_since(Instant::now()));
-        // The debt also stops offers of ranges that are no longer as warm as the latest warm-up left them.
-        let has_budget = cold_factor == 1.0 || debt.as_secs_f64() * MAX_COLD_FRACTION < MAX_COLD_SECONDS;
+        // The budget also stops offers of ranges that are no longer as warm as the latest warm-up left them.
+        let has_budget = cold_factor == 1.0 || self.has_cold_budget();
         let min_width = scan.width as f64 * (FIXED_SECONDS / scan.seconds).min(MAX_DURATION_FRACTION / 2.0);
         let offers = [(warm_ranges, 1.0), (cold_ranges, cold_factor)].into_iter().filter(|(ranges, factor)| {
             has_budget
@@ -202,6 +209,22 @@ mod tests {
         assert_eq!(list_widths(list_offers(900, 0.0, true)), [600]);
         assert_eq!(list_widths(list_offers(2300, 0.0, true)), [600, 50]);
         assert_eq!(list_widths(list_offers(0, 0.05, false)), [600, 600]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn scans_of_other_shares_that_read_from_disk_get_a_small_part_of_the_time() {
+        let (mut history, mut cold_seconds) = (ScanHistory::default(), 0.0);
+        for _ in 0..1000 {
+            if history.has_cold_budget() {
+                history.charge_cold_scan(0.1);
+                cold_seconds += 0.1;
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        assert!((2.3..2.6).contains(&cold_seconds), "{cold_seconds}");
+        history.charge_cold_scan(100.0);
+        tokio::time::sleep(Duration::from_secs(21)).await;
+        assert!(history.has_cold_budget());
     }
 
     #[tokio::test(start_paused = true)]

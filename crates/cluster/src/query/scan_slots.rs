@@ -40,6 +40,13 @@ pub(super) enum Priority {
     Takeover,
 }
 
+impl Priority {
+    /// Returns whether the users stay in another node's share. Those of a node that has failed do not.
+    pub fn is_foreign(self) -> bool {
+        matches!(self, Self::Hedge | Self::Takeover)
+    }
+}
+
 pub(super) struct ScanSlots {
     state: Mutex<State>,
     releases: Notify,

@@ -123,6 +123,14 @@ impl Scanner {
 
     /// Scans `share`, or refuses unless this node holds exactly the round's snapshot of all of it.
     pub async fn scan(&self, round: &Round, scan_id: u64, share: Share) -> Result<Aggregate, Failure> {
+        // If the late node hangs, its queries soon fill the admission slots, and this one becomes idle.
+        if round.priority == Priority::Hedge && self.count_running_scans() > 0 && !self.history.lock().has_cold_budget()
+        {
+            return Err(Failure::Node(Error::new(
+                ErrorCode::Overloaded,
+                "the node's hedges have read too much from disk",
+            )));
+        }
         let (start, ranges) = (Instant::now(), &share.ranges);
         let mut listed = self.scans.add_scan(scan_id, ranges);
         let (work, mut sources) = self.pin_work(round, ranges).await?;
@@ -177,8 +185,8 @@ impl Scanner {
         let warm_ranges = (is_first_round && share.is_divisible && !share.is_temporary)
             .then(|| self.replicas.warm_up_requests.record_scan(round.dataset_id, &share.ranges, has_missed_cache))
             .flatten();
-        if round.priority == Priority::Takeover && has_missed_cache {
-            self.history.lock().charge_cold_takeover(seconds);
+        if round.priority.is_foreign() && has_missed_cache {
+            self.history.lock().charge_cold_scan(seconds);
         }
         let share = Share { node_id: self.context.node_id(), ranges: Vec::clone(&ranges), ..share };
         if round.priority == Priority::FirstRound && share.is_divisible {
@@ -300,9 +308,8 @@ impl Scanner {
         control: ScanControl,
         slot: impl Send + 'static,
     ) -> Result<(Partial, f64, PoolUsage), ScanError> {
-        // The node that stands in for a failed one is about to get those users as its share.
-        let is_foreign = matches!(round.priority, Priority::Takeover | Priority::Hedge);
-        let control = control.with_order(self.slots.get_scan_order(round.order)).with_foreign_users(is_foreign);
+        let control =
+            control.with_order(self.slots.get_scan_order(round.order)).with_foreign_users(round.priority.is_foreign());
         if let Some(kept_ranges) = listed.start(&control) {
             *sources = intersect_inputs(sources, &kept_ranges).into();
         }
