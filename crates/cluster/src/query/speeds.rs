@@ -18,10 +18,12 @@ const MIN_MEDIAN_SECONDS: f64 = 0.008;
 const AVERAGING_SECONDS: f64 = 1.0;
 /// Shares follow the mean of the estimates over this much scan time, since noise should move no cached users.
 const TREND_SECONDS: f64 = 20.0;
-/// That mean stays within this factor of the estimate, so that a real change moves shares at once.
-const MAX_TREND_FACTOR: f64 = 1.4;
 /// While a node has few samples, the mean covers this fraction of them.
 const TREND_SAMPLE_FRACTION: f64 = 0.25;
+/// The mean stays within this factor of the estimate, so that a real change moves shares at once.
+const MAX_TREND_FACTOR: f64 = 1.4;
+/// After such a change, a node counts as having at most this many seconds of samples, so that the mean soon closes the rest.
+const SECONDS_AFTER_CHANGE: f64 = 6.0;
 /// One query has at most the weight of this much scan time, so that one stall moves little.
 const MAX_QUERY_SECONDS: f64 = 0.2;
 const SPEED_LIMITS: (f64, f64) = (0.1, 10.0);
@@ -110,6 +112,9 @@ impl SpeedTable {
             let mean_speed = estimate.mean_speed + mean_rate * (estimate.speed - estimate.mean_speed);
             estimate.mean_speed =
                 mean_speed.clamp(estimate.speed / MAX_TREND_FACTOR, estimate.speed * MAX_TREND_FACTOR);
+            if estimate.mean_speed != mean_speed {
+                estimate.sampled_seconds = estimate.sampled_seconds.min(SECONDS_AFTER_CHANGE);
+            }
             if let Some(backlog) = backlog {
                 let backlog = f64::from(backlog).clamp(1.0 - BACKLOG_FACTOR_LIMITS.1, 1.0 - BACKLOG_FACTOR_LIMITS.0);
                 estimate.backlog += BACKLOG_WEIGHT * (backlog - estimate.backlog);
@@ -178,7 +183,7 @@ mod tests {
             table.get_speed(NodeId(2))
         };
         assert!(measure_speed(1.15, 20) > 0.98 && measure_speed(1.15, 1200) < 0.88);
-        assert!(measure_speed(2.5, 8) < 0.71);
+        assert!(measure_speed(2.5, 8) < 0.71 && measure_speed(2.5, 25) < 0.45);
     }
 
     #[test]

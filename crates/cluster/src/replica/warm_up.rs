@@ -4,7 +4,6 @@
 //!
 //! The ids of those columns are stored, so that a node which restarts reads them before the first query asks.
 
-use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +13,7 @@ use tokio::sync::{Notify, SetOnce};
 use tokio::time::Instant;
 use userseq_catalog::DatasetId;
 use userseq_engine::BuildPriority;
-use userseq_model::{HashRange, MICROS_PER_DAY, intersect_ranges, subtract_ranges};
+use userseq_model::{HashRange, MICROS_PER_DAY, coalesce_ranges, intersect_ranges, subtract_ranges};
 use userseq_runtime::{JobPriority, frame};
 use userseq_storage::{ColumnId, StorageError, WarmUpBudget};
 
@@ -125,7 +124,8 @@ impl WarmUpRequests {
 struct Target {
     dataset_id: DatasetId,
     stores: Vec<Arc<OpenStore>>,
-    /// The share, and then the share with each of its margins.
+    /// The share, and then the share with each of its margins. Those include the predicted share, to which the share
+    /// returns after a slow period or a fault.
     step_ranges: Vec<Vec<HashRange>>,
     is_share_predicted: bool,
 }
@@ -142,16 +142,10 @@ impl Target {
     }
 
     /// Returns the users whose projections stay in memory while the cache holds the columns of `step_count` steps, or
-    /// `None` for all. The share returns to the result of `predict_share` after a slow period, so that stays too.
-    fn list_projected_ranges(
-        &self,
-        step_count: usize,
-        predict_share: impl FnOnce() -> Vec<HashRange>,
-    ) -> Option<Vec<HashRange>> {
-        (step_count < STEP_COUNT && !self.is_share_predicted).then(|| match step_count {
-            0 => self.list_ranges(1),
-            _ => [self.list_ranges(step_count.min(PROJECTED_STEP_COUNT)), predict_share()].concat(),
-        })
+    /// `None` for all.
+    fn list_projected_ranges(&self, step_count: usize) -> Option<Vec<HashRange>> {
+        (step_count < STEP_COUNT && !self.is_share_predicted)
+            .then(|| self.list_ranges(step_count.clamp(1, PROJECTED_STEP_COUNT)))
     }
 
     fn list_columns(&self, used_columns: &UsedColumns) -> BTreeSet<ColumnId> {
@@ -235,8 +229,12 @@ fn list_targets(replicas: &Replicas) -> Vec<Target> {
     let predict_share = || predict_share(&state, node_id);
     let create_target = |(dataset_id, share): (DatasetId, Option<Vec<HashRange>>)| {
         let is_share_predicted = share.is_none();
-        let share = share.unwrap_or_else(|| predicted_share.get_or_insert_with(predict_share).clone());
-        let margins = MARGINS.map(|fraction| add_margins(&state.placement, node_id, &share, fraction));
+        let predicted_share = predicted_share.get_or_insert_with(predict_share);
+        let share = share.unwrap_or_else(|| predicted_share.clone());
+        let margins = MARGINS.map(|fraction| {
+            let ranges = add_margins(&state.placement, node_id, &share, fraction);
+            coalesce_ranges([subtract_ranges(predicted_share, &ranges), ranges].concat())
+        });
         Target {
             dataset_id,
             stores: table
@@ -288,10 +286,9 @@ impl Pass {
                 projection_builder.build_projections(context, (target.dataset_id, &target.stores), &ranges, priority);
             }
         };
-        let predicted_share = LazyCell::new(|| predict_share(&context.catalog.get_state(), context.node_id()));
         let retain_projections = |step_count| {
             for target in targets {
-                if let Some(ranges) = target.list_projected_ranges(step_count, || Vec::clone(&predicted_share)) {
+                if let Some(ranges) = target.list_projected_ranges(step_count) {
                     projection_builder.retain_projections(target.dataset_id, &ranges);
                 }
             }
@@ -346,19 +343,18 @@ mod tests {
     #[test]
     fn projections_beyond_the_share_are_kept_only_as_far_as_its_columns_fit() {
         let get_range = |step_index: u64| HashRange::new(1000 - 100 * step_index, 1400);
-        let predicted_share = HashRange::new(5000, 5400);
         let mut target = Target {
             dataset_id: DatasetId(1),
             stores: Vec::new(),
             step_ranges: (0..STEP_COUNT as u64).map(|step_index| vec![get_range(step_index)]).collect(),
             is_share_predicted: false,
         };
-        let list_ranges = |step_count| target.list_projected_ranges(step_count, || vec![predicted_share]);
+        let list_ranges = |step_count| target.list_projected_ranges(step_count);
         assert_eq!(list_ranges(0), Some(vec![get_range(0)]));
-        assert_eq!(list_ranges(1), Some(vec![get_range(0), predicted_share]));
-        assert_eq!(list_ranges(STEP_COUNT - 1), Some(vec![get_range(1), predicted_share]));
+        assert_eq!(list_ranges(1), Some(vec![get_range(0)]));
+        assert_eq!(list_ranges(STEP_COUNT - 1), Some(vec![get_range(1)]));
         assert_eq!(list_ranges(STEP_COUNT), None);
         target.is_share_predicted = true;
-        assert_eq!(target.list_projected_ranges(0, Vec::new), None, "undivided scans may read any stored user");
+        assert_eq!(target.list_projected_ranges(0), None, "undivided scans may read any stored user");
     }
 }
