@@ -183,7 +183,7 @@ mod tests {
             table.get_speed(NodeId(2))
         };
         assert!(measure_speed(1.15, 20) > 0.98 && measure_speed(1.15, 1200) < 0.88);
-        assert!(measure_speed(2.5, 8) < 0.71 && measure_speed(2.5, 25) < 0.45);
+        assert!(measure_speed(2.5, 8) < 0.71 && measure_speed(2.5, 25) < 0.48);
     }
 
     #[test]

@@ -174,7 +174,9 @@ impl Maintenance {
         // from the stores that scans read.
         if self.rewriter.is_delta_merge_due(store) {
             drop((permit, reservation));
-            return self.rewriter.merge_replaced_deltas(store).await.map(|()| true);
+            self.rewriter.merge_replaced_deltas(store).await?;
+            // It merges nothing while a compaction waits, and repeating it at once would spin.
+            return Ok(!store.has_replaced_deltas());
         }
         store.run_job_at(&self.context, JobPriority::Background, |store| store.merge_disk_layers()).await
     }

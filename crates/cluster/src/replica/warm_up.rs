@@ -33,6 +33,8 @@ const STEP_COUNT: usize = MARGINS.len() + 1;
 const PROJECTED_STEP_COUNT: usize = 2;
 /// A store counts as part of the share if that has one in this many of its users.
 const MIN_SCANNED_DIVISOR: u128 = 4;
+/// All users count as warm on a node that stores less than this, which it reads again in a few milliseconds.
+const CHEAP_READ_BYTES: u64 = 16 << 20;
 /// The time between two passes after a scan has missed the cache, and otherwise.
 const MIN_PASS_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_PASS_INTERVAL: Duration = Duration::from_secs(10);
@@ -303,6 +305,9 @@ impl Pass {
             retain_projections(step_count);
         }
         if self.is_full || step_count == 0 {
+            let stores = targets.iter().flat_map(|target| &target.stores);
+            let stored_bytes: u64 = stores.map(|store| store.statistics().visible_bytes).sum();
+            let step_count = if stored_bytes < CHEAP_READ_BYTES { STEP_COUNT } else { step_count };
             let ranges = targets.iter().map(|target| (target.dataset_id, target.list_ranges(step_count)));
             warm_up_requests.warm_ranges.lock().extend(ranges);
         }
