@@ -30,7 +30,7 @@ const LAG_FRACTION: f64 = 0.1;
 /// Helpers are asked in groups, each this much later than the one before, so that a node which is slightly late gets few
 /// requests.
 const GROUP_SIZE: usize = 2;
-const GROUP_LAG_COUNT: f64 = 4.0;
+const GROUP_LAG_COUNT: f64 = 2.0;
 /// A helper that took nothing is asked again after this many times its previous lags, up to those of two groups.
 const RETRY_FACTOR: f64 = 2.0;
 
