@@ -296,3 +296,16 @@ A tester who had written none of them read the tests of 48df2a12, 6450d479, b5fc
 | The test of a costly value in the cache requires its reuse, and covers 200 columns instead of 600. | No; it follows the design. | A value that is used once is no longer protected. The eviction must come after 400 columns instead of 700. |
 | The test of a pin flushes before its erasure. | Yes. | The pin then always retains erased events. No assertion changed. |
 | The simulation of slow machines loses its `ignore`, and three regression tests of the cache and of projections their `xfail`. | Stricter. | No limit, seed or workload changed. |
+
+## Ingested files as live batches
+
+A tester who had written none of them read the tests that 68bc881a changed.
+
+| change | as strict? | reason and outcome |
+|---|---|---|
+| The model of `test_random_writes.py` treats `ingest FILE` with ids or a key as live rows. | Yes; it follows the [design](ingested-files.md#files-with-a-common-id). | It expects success where it expected a load's refusal, and still compares the stored events exactly. |
+| `test_ingest_file_ignores_signals.py` accepts some but not all rows if every row has an id. | No; it follows the design. | Batches commit one by one. A file that lacks an id must still store nothing. |
+| `start_ingest` also returns after a live batch. | Yes. | It reads a counter of the whole node, so it needs a cluster without earlier batches, as all three callers have. `test_load_during_ingest.py` has equal values, so it misses [a contradicting load](bugs/bug-ingest-doubles-during-commit-of-load.md). |
+| The tests of backup, of descriptors and of the rolling restart use `ingest FILE` instead of standard input. | Yes. | Their rows have ids, so they are still live batches. No assertion changed. |
+| The late clicks of two tests in `commands/deletion.rs` gain an `event_id`. | Yes. | They are live rows again. Those tests no longer have a late file without ids. |
+| Four tests lose their `xfail`, and `test_ingest_chooses_batches.py` is new. | Stricter. | No limit or workload changed. No test restarts a node between the batches of a file and a later refusal. |

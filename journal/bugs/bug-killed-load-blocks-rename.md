@@ -1,0 +1,11 @@
+# A killed load blocks the rename of a property
+
+**Found by** a tester.
+
+**How it showed.** After SIGKILL of `load`, `rename-property` failed with "load 2 of dataset "ads" is open; commit or abort it first". `load-abort` takes only the key of `load-begin`.
+
+**Cause.** A rename is refused while any load is open, and the load of a killed command stays open until it has been idle for an hour.
+
+**Fix.** None yet.
+
+**Test.** `writes/test_rename_after_killed_load.py`.
