@@ -15,7 +15,7 @@ class Phase:
     feed_factor: float = 1
 
 
-# The rates are the floors of docs/scaling.md. The faults are the methods `inject_<name>` of `Faults`.
+# The rates are targets. The faults are the methods `inject_<name>` of `Faults`.
 PHASES = {
     "evening": Phase(12, 250),
     "full-feed": Phase(6, 150, ("leader_crash", "zone_pause"), FULL_FEED_FACTOR),

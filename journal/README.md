@@ -110,6 +110,8 @@ Entries describe the code as it was when they were written. [ARCHITECTURE.md](..
 - [What a busy node spends beside its scans](night-and-overload.md)
 - [What a node spends outside its scans](node-overhead.md)
 - [Shares that stay in memory](stable-shares.md)
+- [Relieving slow machines within seconds](straggler-relief.md)
+- [Where the time goes: the new balancing on 48 machines](time-on-48-machines.md)
 - [The baseline commit](baseline.md)
 - [Checking a benchmark's answers](benchmark-checks.md)
 - [Comparing with ClickHouse on other shapes](shape-comparison.md), and [its measurements](shape-measurements.md)

@@ -80,3 +80,6 @@ Four answers of each matched the reference.
 | Disk time against scan CPU | 3 to 5% | 11 to 18% |
 
 **The floor, no failure and a p99 of 1 s, is missed.** These caches end up with no margin at all, so every move is an uncached one, and 16 admission slots are only half a second of these queries.
+
+39ea428e ran once beside 0.5.0, at 28/s on a Xeon that also ran tests. In the short periods it failed 153 of 2,465 queries against 304, and 8 of its answers matched the reference. Without slow periods it failed 64 against none, with a third as much
+disk time as scan CPU. Alone on that machine it then failed none, at a p99 of 0.16 s. The first result is unexplained; both clusters had just written 24 GB to one disk.
