@@ -4,7 +4,7 @@
 [run on 300](full-size-0.5.0.md). The analyst mix ran beside 7,500 live events a second. Each row is one run, and the build changed between rows. All are shorter than a published rate needs.
 The old and the new balancing could not run alternately, since the old build did not open the data any more once the unreleased format had changed.
 
-VERIFIED
+The reference's check had not finished when this table was written, so the answers count as unchecked here. It takes a machine over six minutes for 19 answers.
 
 ## The limit
 
