@@ -4,7 +4,8 @@
 [run on 300](full-size-0.5.0.md). The analyst mix ran beside 7,500 live events a second. Each row is one run, and the build changed between rows. All are shorter than a published rate needs.
 The old and the new balancing could not run alternately, since the old build did not open the data any more once the unreleased format had changed.
 
-The reference's check had not finished when this table was written, so the answers count as unchecked here. It takes a machine over six minutes for 19 answers.
+19 sampled answers, one of each run from build 5193d642 on, and the event counts of those runs' 1,891 snapshots equal the reference. Paths by page were not sampled, and the earlier runs are unchecked.
+The check took each machine 7 to 11 minutes.
 
 ## The limit
 
