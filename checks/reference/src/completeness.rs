@@ -10,6 +10,8 @@ pub fn is_response_open(query: &Query, complete_until: Timestamp) -> bool {
     let window = match &query.analysis {
         Analysis::Funnel(funnel) => compute_window(funnel),
         Analysis::Paths(paths) if paths.direction == Direction::Forward => paths.window,
+        // A backward path has no later events, but the range can gain anchors.
+        Analysis::Paths(_) => 0,
         _ => return false,
     };
     query.range.end + window > complete_until

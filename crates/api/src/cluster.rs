@@ -72,6 +72,9 @@ pub struct NodeStatus {
     pub zone: String,
     /// `up`, `down`, `draining`, `removed` or `replaced`.
     pub state: String,
+    /// Whether it did not answer this request in time, whatever its `state`. Then `event_count` and `disk_bytes` are 0.
+    #[serde(default)]
+    pub is_unresponsive: bool,
     /// Whether it votes in the catalog.
     pub voter: bool,
     /// Whether it leads the catalog.

@@ -127,7 +127,8 @@ pub struct TableCommit {
     pub sequence: u64,
     /// The number of distinct keys.
     pub row_count: u64,
-    /// Present for an audience that was saved from a dataset that has lost events.
+    /// Present for an audience that was saved from a dataset that has lost events. For a file, it has a line for each
+    /// column whose type or numbers may not be the intended ones.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub warning: Option<String>,
 }

@@ -48,6 +48,8 @@ pub struct NodeStatus {
     pub zone: String,
     /// `up`, `down` or `draining`.
     pub state: &'static str,
+    /// Whether it sent no report, so that its counts are 0.
+    pub is_unresponsive: bool,
     /// Whether it votes in the catalog.
     pub is_voter: bool,
     /// Whether it leads the catalog.
@@ -227,6 +229,7 @@ fn describe_node(
         address: member.peer.address.clone(),
         zone: member.zone.clone(),
         state: member.get_state_name(),
+        is_unresponsive: !reports.contains_key(&id),
         is_voter: state.voters.contains(id),
         is_leader: state.leader == Some(id),
         partition_count: partition_counts.get(&id).copied().unwrap_or(0),

@@ -11,9 +11,7 @@ use crate::grouping::{count_batch_bytes, count_text_bytes};
 use crate::limits::{MAX_BODY_BYTES, MAX_BODY_CELL_COUNT};
 use crate::names::Reserved;
 use crate::source::{Content, Source};
-use crate::{
-    BodyBudget, BodyReservation, Error, Format, Input, ReadOptions, Result, infer_schema, infer_schema_with_notes,
-};
+use crate::{BodyBudget, BodyReservation, Error, Format, Input, ReadOptions, Result, infer_schema_with_notes};
 
 pub(crate) const BODY_NAME: &str = "request body";
 /// The bytes that are decompressed before they are reserved.
@@ -32,6 +30,8 @@ pub struct Body {
     pub has_occurrence_column: bool,
     /// See [`Units::has_provisional_column`](crate::Units::has_provisional_column).
     pub has_provisional_column: bool,
+    /// The notes of [`infer_schema_with_notes`], if the rows of a table were read without a schema.
+    pub notes: Vec<String>,
     /// The memory of the events until they are stored.
     pub reservation: BodyReservation,
     /// The decompressed bytes, which `reservation` covers.
@@ -108,8 +108,11 @@ impl BodyBudget {
         let mut reservation = self.create_reservation();
         let bytes = decompress_body(bytes, &mut reservation)?;
         let input = open_body(bytes.clone(), format, options, &mut reservation)?;
-        let schema = schema.cloned().map_or_else(|| infer_schema(std::slice::from_ref(&input)), Ok)?;
-        read_input(&input, bytes, &schema, reservation).map(|body| (schema, body))
+        let (schema, notes) = match schema {
+            Some(schema) => (schema.clone(), Vec::new()),
+            None => infer_schema_with_notes(std::slice::from_ref(&input), &Schema::default())?,
+        };
+        read_input(&input, bytes, &schema, reservation).map(|body| (schema, Body { notes, ..body }))
     }
 }
 
@@ -147,7 +150,7 @@ fn read_input(input: &Input, bytes: Bytes, schema: &Schema, mut reservation: Bod
     batches.iter_mut().for_each(|batch| batch.file_columns = file_columns.clone());
     let (has_occurrence_column, has_provisional_column) =
         (units.has_occurrence_column(), units.has_provisional_column());
-    Ok(Body { batches, has_occurrence_column, has_provisional_column, reservation, bytes })
+    Ok(Body { batches, has_occurrence_column, has_provisional_column, notes: Vec::new(), reservation, bytes })
 }
 
 /// Removes one layer of gzip or zstd. A second layer is refused, since its size would go unchecked.

@@ -23,7 +23,7 @@ pub fn infer_schema(inputs: &[Input]) -> Result<Schema> {
     infer_schema_with_notes(inputs, &Schema::default()).map(|(schema, _)| schema)
 }
 
-/// Like [`infer_schema`], with a note for the user on each column that has numbers and is nevertheless a `string`.
+/// Like [`infer_schema`], with a note for the user on each column whose type or numbers may not be the intended ones.
 /// A column that fills a property of the dataset's `existing_schema` has the name of that property.
 pub fn infer_schema_with_notes(inputs: &[Input], existing_schema: &Schema) -> Result<(Schema, Vec<String>)> {
     let parts = inputs.iter().map(infer_part).collect::<Result<Vec<_>>>()?;
@@ -46,6 +46,9 @@ struct PartInference {
     /// The settings of the dataset from which the input was exported.
     settings: Option<ParseSettings>,
     separator_option: Option<DecimalSeparator>,
+    /// The separator that a table takes from its dataset.
+    #[serde(default)]
+    inherited_separator: Option<DecimalSeparator>,
     is_blank: bool,
 }
 
@@ -104,6 +107,7 @@ fn infer_part(input: &Input) -> Result<PartInference> {
         event_order: layout.parse_metadata(input.name(), EVENT_ORDER_KEY)?,
         settings: layout.parse_metadata(input.name(), DATASET_SETTINGS_KEY)?,
         separator_option: options.parsing.decimal_separator,
+        inherited_separator: options.table_defaults.decimal_separator,
         is_blank: layout.is_blank(),
     })
 }
@@ -154,12 +158,30 @@ fn join_candidates(parts: &mut [PartInference], schema: &Schema) -> Vec<Candidat
     joined
 }
 
+/// Returns a note on each column of a table whose numbers get the dataset's decimal point, against their usual reading.
+fn describe_inherited_points(part: &PartInference) -> Vec<String> {
+    let columns = || part.candidates.iter().filter(|it| it.evidence.is_numeric(PropertyType::Unknown));
+    let is_inherited = part.separator_option.is_none()
+        && part.inherited_separator == Some(DecimalSeparator::Point)
+        && !columns().any(|it| it.evidence.contains(Evidence::COMMA_ONLY));
+    let is_unproven =
+        |evidence: Evidence| evidence.contains(Evidence::USUALLY_COMMA) && !evidence.contains(Evidence::POINT_ONLY);
+    let describe = |Candidate { name, .. }: &Candidate| {
+        format!(
+            "column {name:?} is read with the dataset's decimal point, so 1.200 is 1.2 and 1,200 is 1200; if its file \
+             has a decimal comma, pass --decimal-separator comma"
+        )
+    };
+    columns().filter(|it| is_inherited && is_unproven(it.evidence)).map(describe).collect()
+}
+
 fn join_parts(mut parts: Vec<PartInference>, existing_schema: &Schema) -> Result<(Schema, Vec<String>)> {
+    let mut notes = Vec::from_iter(parts.iter().flat_map(describe_inherited_points));
     let mut candidates = join_candidates(&mut parts, existing_schema);
     // An object that is null in some rows is no property beside its members.
     let names = Vec::from_iter(candidates.iter().map(|candidate| candidate.name.clone()));
     candidates.retain(|it| !it.evidence.is_empty() || !names.iter().any(|name| is_within(name, &it.name)));
-    let (mut columns, mut notes) = (Vec::new(), Vec::new());
+    let mut columns = Vec::new();
     for Candidate { name, is_restyled, evidence, first_text } in &candidates {
         let property_type = evidence.get_property_type();
         if property_type == PropertyType::Unknown && evidence.has_null_marker() {

@@ -360,7 +360,7 @@ pub struct QueryResponse {
     #[serde(serialize_with = "serialize_optional_timestamp")]
     #[cfg_attr(feature = "openapi", schema(value_type = Option<String>, format = DateTime, required))]
     pub complete_until: Option<Timestamp>,
-    /// Whether the window of the last funnel attempts or forward paths ends after `complete_until`.
+    /// Whether the window of the last funnel attempts or paths ends after `complete_until`. That of a backward path ends at its anchor.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub open: bool,
     /// The time of the response minus the watermark.

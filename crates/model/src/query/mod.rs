@@ -296,14 +296,14 @@ impl Query {
         }
     }
 
-    /// Returns how long after its start a funnel attempt or a forward path can go on. Other analyses have no such window.
+    /// Returns how long after its start a funnel attempt or a path can go on. Other analyses have no such window.
     pub fn find_forward_window(&self) -> Option<i64> {
         match &self.analysis {
             Analysis::Funnel(funnel) => {
                 let step_limits = funnel.step_limits[1..].iter().map(|limit| limit.unwrap_or(funnel.window));
                 Some(step_limits.fold(0, |sum, limit| (sum + limit).min(funnel.window)))
             }
-            Analysis::Paths(paths) if paths.direction == Direction::Forward => Some(paths.window),
+            Analysis::Paths(paths) => Some(if paths.direction == Direction::Forward { paths.window } else { 0 }),
             _ => None,
         }
     }

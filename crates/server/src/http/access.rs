@@ -37,11 +37,14 @@ pub(super) type Caller = Extension<Arc<Principal>>;
 
 /// Returns the principal of a request to the API. [`check_validity`] decides whether it is still valid.
 pub(super) fn authenticate_client(api: &Api, request: &Request, connection: ConnectionInfo) -> Result<Principal> {
-    if !api.authenticator.requires_token() {
-        return check_origin(api, request).map(|()| Principal::for_address(connection.remote_address.ip()));
-    }
     let route = request.extensions().get::<MatchedPath>().map(MatchedPath::as_str);
-    if route == Some(LINK_ROUTE) && request.method() == Method::GET && connection.protection != Protection::Plain {
+    let is_link = route == Some(LINK_ROUTE) && request.method() == Method::GET;
+    if !api.authenticator.requires_token() {
+        // A link has its own secret, and is meant to be clicked in other pages.
+        let outcome = if is_link { check_host(api, request).map(drop) } else { check_origin(api, request) };
+        return outcome.map(|()| Principal::for_address(connection.remote_address.ip()));
+    }
+    if is_link && connection.protection != Protection::Plain {
         return Ok(Principal::for_report_link());
     }
     verify_bearer(api, request, connection)
@@ -114,16 +117,27 @@ fn verify_bearer(api: &Api, request: &Request, connection: ConnectionInfo) -> Re
     }
 }
 
-/// A browser names the page's origin in `Origin` or `Sec-Fetch-Site`. A page that has rebound its own host name to
-/// loopback counts as same-origin, but its `Host` header still has that name.
-fn check_origin(api: &Api, request: &Request) -> Result<()> {
-    let get_header = |name: &str| request.headers().get(name).map(|value| value.to_str().unwrap_or_default());
-    let forbid = |message: String| Err(Error::new(ErrorCode::Forbidden, message));
-    let authority = request.uri().authority().map(Authority::as_str).or(get_header(HOST.as_str())).unwrap_or_default();
+fn get_header<'a>(request: &'a Request, name: &str) -> Option<&'a str> {
+    request.headers().get(name).map(|value| value.to_str().unwrap_or_default())
+}
+
+/// Returns the authority of `request`, which must be local. A page that has rebound its own host name to loopback counts
+/// as same-origin, but its `Host` header still has that name.
+fn check_host<'a>(api: &Api, request: &'a Request) -> Result<&'a str> {
+    let authority =
+        request.uri().authority().map(Authority::as_str).or(get_header(request, HOST.as_str())).unwrap_or_default();
     if !authority.parse::<Authority>().is_ok_and(|authority| is_local_host(authority.host(), &api.advertised_host)) {
-        return forbid(format!("host {authority:?} is not a loopback name, and this node has no cluster secret"));
+        let message = format!("host {authority:?} is not a loopback name, and this node has no cluster secret");
+        return Err(Error::new(ErrorCode::Forbidden, message));
     }
-    match (get_header(ORIGIN.as_str()), get_header("sec-fetch-site")) {
+    Ok(authority)
+}
+
+/// A browser names the page's origin in `Origin` or `Sec-Fetch-Site`.
+fn check_origin(api: &Api, request: &Request) -> Result<()> {
+    let authority = check_host(api, request)?;
+    let forbid = |message: String| Err(Error::new(ErrorCode::Forbidden, message));
+    match (get_header(request, ORIGIN.as_str()), get_header(request, "sec-fetch-site")) {
         (Some(origin), _) if origin.strip_prefix("http://") != Some(authority) => {
             forbid(format!("requests from origin {origin:?} are not allowed"))
         }

@@ -40,6 +40,7 @@ pub(super) async fn get_cluster(State(api): ApiState, Extension(principal): Call
         url: format_url(&api, &node.address),
         zone: node.zone,
         state: node.state.to_owned(),
+        is_unresponsive: node.is_unresponsive,
         voter: node.is_voter,
         leader: node.is_leader,
         partition_count: node.partition_count,

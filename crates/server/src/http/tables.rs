@@ -6,7 +6,9 @@ use axum::response::Response;
 use serde::Deserialize;
 use userseq_api::{DeletionCommit, TableCommit, TableList, TableSelection};
 use userseq_formats::RowWriter;
-use userseq_model::{Error, Property, PropertyType, Query, Sequence};
+use userseq_model::{
+    DateOrder, DecimalSeparator, Error, ParseOptions, Property, PropertyType, Query, Sequence, is_standalone_metadata,
+};
 use userseq_service::{ExportPart, TableRequest};
 use utoipa::IntoParams;
 
@@ -41,6 +43,10 @@ pub(super) struct PutParameters {
     /// Replaces the table whoever owns it, and gives it to the tokens with this name or, if that is empty, to all with the
     /// role `write`. It needs that role.
     owner: Option<String>,
+    /// Decides `1.234` and `1,234`, in place of the dataset's setting.
+    decimal_separator: Option<DecimalSeparator>,
+    /// Decides `01/02/2026`, in place of the dataset's setting.
+    date_order: Option<DateOrder>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -55,6 +61,10 @@ pub(super) struct RowsParameters {
     part: Option<u32>,
     /// See `part`.
     part_count: Option<u32>,
+    /// Omits the row numbers and the markers of dates of a standalone table. A table of one column keeps the former,
+    /// without which its CSV would not read back.
+    #[serde(default)]
+    omit_metadata: bool,
 }
 
 /// Returns the tables and audiences of a dataset, with the number of their rows.
@@ -79,13 +89,14 @@ pub(super) async fn put_table(
     State(api): ApiState,
     access: DatasetAccess,
     Path(TablePath { table: name }): Path<TablePath>,
-    QueryString(PutParameters { key, owner }): QueryString<PutParameters>,
+    QueryString(PutParameters { key, owner, decimal_separator, date_order }): QueryString<PutParameters>,
     RequestKey(request_key): RequestKey,
     CreateOnly(is_create_only): CreateOnly,
     RequestBody(body): RequestBody,
 ) -> ApiResult<Json<TableCommit>> {
     let request = TableRequest { name: access.resolve_name(&api, name), owner, request_key, is_create_only };
-    Ok(Json(api.writes.put_table(&access.principal, &access.name, request, key, body).await?))
+    let parsing = ParseOptions { decimal_separator, date_order, ..ParseOptions::default() };
+    Ok(Json(api.writes.put_table(&access.principal, &access.name, request, key, parsing, body).await?))
 }
 
 /// Creates or replaces an audience with all users of a query of the type `users`, or of the `sample` of any query.
@@ -115,16 +126,20 @@ pub(super) async fn export_table(
     State(api): ApiState,
     access: DatasetAccess,
     Path(TablePath { table }): Path<TablePath>,
-    QueryString(RowsParameters { snapshot, format, part, part_count }): QueryString<RowsParameters>,
+    QueryString(RowsParameters { snapshot, format, part, part_count, omit_metadata }): QueryString<RowsParameters>,
 ) -> ApiResult<Response> {
     let format = parse_file_format(format.as_deref())?;
     let part = ExportPart { snapshot: snapshot.map(Sequence), index: part, count: part_count };
     let table = access.resolve_name(&api, table);
     let (export, table) = api.queries.export_table(&access.principal, &access.name, &table, part).await?;
     let key_column = Property { name: table.key.clone(), property_type: PropertyType::String };
-    let (columns, output) = ([vec![key_column], table.columns.clone()].concat(), PendingOutput::default());
+    let omits_metadata = omit_metadata && table.is_standalone();
+    let mut columns = table.columns.clone();
+    columns.retain(|column| !(omits_metadata && is_standalone_metadata(&column.name)));
+    let (has_key, output) = (!omits_metadata || columns.len() < 2, PendingOutput::default());
+    let columns = Vec::from_iter(has_key.then_some(key_column).into_iter().chain(columns));
     let writer = RowWriter::for_table(output.clone(), format, columns).map_err(Error::from)?;
-    Ok(stream_export(&api, export, format, FileWriter::Table(writer), output))
+    Ok(stream_export(&api, export, format, FileWriter::Table { writer, has_key }, output))
 }
 
 /// Removes a table or an audience, in one commit. Another owner's needs the role `write`.

@@ -7,8 +7,8 @@ use userseq_catalog::{DatasetId, IdempotencyKey, ScheduledRun, TableClaim, check
 use userseq_cluster::{CommitOptions, LoadReceipt, describe_losses};
 use userseq_formats::{BodyBudget, Format, ReadOptions};
 use userseq_model::{
-    ConflictPolicy, Error, ErrorCode, Namespace, Principal, ROW_KEY, Result, Role, prepare_standalone_rows,
-    validate_table_name,
+    ConflictPolicy, Error, ErrorCode, Namespace, ParseOptions, Principal, ROW_KEY, Result, Role,
+    prepare_standalone_rows, validate_table_name,
 };
 
 use super::loads::convert_receipt;
@@ -131,6 +131,7 @@ impl WriteService {
         dataset: &str,
         request: TableRequest,
         key: String,
+        parsing: ParseOptions,
         body: Upload,
     ) -> Result<TableCommit> {
         let TableRequest { name, owner: owner_name, request_key, is_create_only } = request;
@@ -145,7 +146,8 @@ impl WriteService {
         if let Some(receipt) = self.node.find_request_receipt(request_key) {
             return Ok(convert_receipt(receipt).into());
         }
-        let (options, is_standalone) = (ReadOptions::default().adapt_to_table(&key, &owner.schema), key.is_empty());
+        let options = ReadOptions { parsing, ..ReadOptions::default() }.adapt_to_table(&key, &owner.schema);
+        let is_standalone = key.is_empty();
         let parse = move |budget: &BodyBudget| -> Result<_> {
             let (mut schema, mut body) = budget.read_table_body(bytes, format, &options, None)?;
             if is_standalone {
@@ -159,7 +161,9 @@ impl WriteService {
         let claim = self.create_claim(principal, owner.id, &name, owner_name)?;
         let table = userseq_cluster::TableDefinition { name, key, columns: schema.properties, claim };
         let options = create_commit_options(request_key, is_create_only);
-        Ok(convert_receipt(self.node.put_table(dataset, table, body.batches, options).await?).into())
+        let warning = (!body.notes.is_empty()).then(|| body.notes.join("\n"));
+        let receipt = self.node.put_table(dataset, table, body.batches, options).await?;
+        Ok(TableCommit { warning, ..convert_receipt(receipt).into() })
     }
 
     /// Saves all users of a query of the type `users`, or of the `sample` of any query, as an audience.

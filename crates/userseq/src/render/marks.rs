@@ -36,7 +36,7 @@ pub fn describe_marks(result: &QueryResult, has_open_window: bool) -> Vec<String
         ),
         QueryResult::Paths { .. } if has_open_window => {
             return vec![
-                "The data ends before the window of the last paths does, so those can still grow longer.".to_owned(),
+                "The data ends before the window of the last paths does, so there can be more, and forward ones can still grow longer.".to_owned(),
             ];
         }
         QueryResult::Retention { rows, .. } => (
