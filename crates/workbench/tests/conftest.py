@@ -1,32 +1,33 @@
 """Starts a browser, and one node that holds the dataset of `events`."""
 
+import json
 import shutil
 from collections.abc import Iterator
-from typing import Any
+from pathlib import Path
 
 import pytest
 from playwright.sync_api import Browser, Page, expect, sync_playwright
 
-from events import PROPERTIES, create_events
-from harness import BROWSER, DOWNLOAD_DIRECTORY, IS_FIREFOX, TIMEOUT_SECONDS, Workbench, start_node
-
-# This channel drives an unpatched Firefox, over WebDriver BiDi. The panel of downloads would take the focus.
-FIREFOX_OPTIONS: dict[str, Any] = {
-    "channel": "moz-firefox",
-    "firefox_user_prefs": {"browser.download.alwaysOpenPanel": False},
-}
+from events import PROPERTIES, START, create_event, create_events
+from harness import (
+    DOWNLOAD_DIRECTORY,
+    IS_FIREFOX,
+    TIMEOUT_SECONDS,
+    Workbench,
+    create_launch_options,
+    run_command,
+    start_node,
+)
 
 expect.set_options(timeout=TIMEOUT_SECONDS * 1000)
 
 
 @pytest.fixture(scope="session")
 def browser() -> Iterator[Browser]:
-    executable_path = shutil.which(BROWSER)
-    assert executable_path, f"install {BROWSER}, or set USERSEQ_BROWSER to a Chromium, Chrome or Firefox executable"
     DOWNLOAD_DIRECTORY.mkdir()
     with sync_playwright() as playwright:
-        browser_type, options = (playwright.firefox, FIREFOX_OPTIONS) if IS_FIREFOX else (playwright.chromium, {})
-        yield browser_type.launch(executable_path=executable_path, downloads_path=DOWNLOAD_DIRECTORY, **options)
+        browser_type = playwright.firefox if IS_FIREFOX else playwright.chromium
+        yield browser_type.launch(**create_launch_options())
     shutil.rmtree(DOWNLOAD_DIRECTORY)
 
 
@@ -65,3 +66,20 @@ def dataset(workbench: Workbench, request: pytest.FixtureRequest) -> str:
     name = request.node.originalname
     workbench.commit_events(name, PROPERTIES, create_events())
     return name
+
+
+@pytest.fixture
+def secured_cluster(page: Page, tmp_path: Path) -> Iterator[tuple[Workbench, dict[str, str]]]:
+    """Yields the workbench, and the tokens of an admin and two advertisers."""
+    secret_file, events_file = tmp_path / "secret", tmp_path / "events.ndjson"
+    run_command("secret", "create", secret_file)
+    options = {name: ["--role", "read", "--where", f"advertiser={name}"] for name in ["acme", "globex"]}
+    tokens = {
+        name: run_command("token", "create", "--secret-file", secret_file, "--name", name, *arguments)
+        for name, arguments in {**options, "admin": ["--role", "admin"]}.items()
+    }
+    events = [create_event(name, "click", START, advertiser=name, campaign=f"{name}-secret") for name in options]
+    events_file.write_text("\n".join(map(json.dumps, events)))
+    with start_node(tmp_path, "--secret-file", secret_file, token=tokens["admin"]) as address:
+        run_command("load", "ads", events_file, "--url", address, USERSEQ_TOKEN=tokens["admin"])
+        yield Workbench(page, f"https://{address}"), tokens

@@ -3,12 +3,13 @@
 import csv
 import json
 import os
+import shutil
 import socket
 import subprocess
 import tempfile
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -26,6 +27,20 @@ READS_REQUEST_BODIES = pytest.mark.skipif(IS_FIREFOX, reason="Playwright does no
 DOUBLE_CLICKS = pytest.mark.skipif(IS_FIREFOX, reason="Playwright's double click is two single clicks in Firefox")
 
 
+def create_launch_options() -> dict[str, Any]:
+    executable_path = shutil.which(BROWSER)
+    assert executable_path, f"install {BROWSER}, or set USERSEQ_BROWSER to a Chromium, Chrome or Firefox executable"
+    options = {"executable_path": executable_path, "downloads_path": DOWNLOAD_DIRECTORY}
+    # This channel drives an unpatched Firefox, over WebDriver BiDi. The panel of downloads would take the focus.
+    firefox_options = {"channel": "moz-firefox", "firefox_user_prefs": {"browser.download.alwaysOpenPanel": False}}
+    return options | firefox_options if IS_FIREFOX else options
+
+
+def find_free_ports(count: int) -> list[int]:
+    with ExitStack() as listeners:
+        return [listeners.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(count)]
+
+
 def run_command(*arguments: str | Path, **environment: str) -> str:
     return subprocess.check_output([BINARY, *arguments], env={**os.environ, **environment}, text=True).strip()
 
@@ -33,8 +48,7 @@ def run_command(*arguments: str | Path, **environment: str) -> str:
 @contextmanager
 def spawn_node(directory: Path, *arguments: str | Path) -> Iterator[str]:
     """Yields the address of a new node."""
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        address = f"127.0.0.1:{listener.getsockname()[1]}"
+    address = f"127.0.0.1:{find_free_ports(1)[0]}"
     command = [BINARY, "node", "--threads", "2", "--data-dir", directory / "data", "--listen", address, *arguments]
     with subprocess.Popen(command, env={**os.environ, "USERSEQ_LOG": "warn"}) as process:
         try:
@@ -71,6 +85,29 @@ class Workbench:
     def open_query(self, query: dict[str, Any], dataset: str = "ads", **parameters: str) -> None:
         self.open_page(query["type"], dataset, query=json.dumps(query), **parameters)
         self.wait_for_result()
+
+    def sign_in(self, token: str) -> None:
+        with self.page.expect_event("load"):
+            self.page.get_by_label("Token").fill(token)
+            self.find_button("Sign in").click()
+
+    def run_sql(self, sql: str, dataset: str = "ads") -> None:
+        self.open_page("sql", dataset, sql=sql)
+        self.find_button("Run").click()
+
+    def put_item(self, path: str, body: object) -> None:
+        """`path` starts with the name of a dataset."""
+        response = self.page.request.put(f"{self.url}/v1/datasets/{path}", data=body)
+        assert response.ok, response.text()
+
+    def read_confirmation(self, button: str) -> str:
+        """Presses `button`, and returns the text of the confirmation, which it declines."""
+        messages = []
+        self.page.once("dialog", lambda dialog: (messages.append(dialog.message), dialog.dismiss()))
+        self.find_button(button).click()
+        # A call of the page lets Playwright run the handler.
+        wait_until(lambda: self.page.request.get(f"{self.url}/v1/health").ok and messages)
+        return messages[0]
 
     def wait_for_result(self) -> None:
         expect(self.find_button("Run")).to_be_visible()

@@ -72,7 +72,7 @@ def test_funnel_options_reach_the_query(workbench: Workbench) -> None:
         "steps": [IMPRESSION, CLICK, {**PURCHASE, "within": "1h"}],
         "time_to_convert": True,
         "attempts": "first",
-        "user_filters": [{"max_count": 2}],
+        "user_filters": [{"min_count": 1, "max_count": 2}],
     }
 
 

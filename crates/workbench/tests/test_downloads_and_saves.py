@@ -10,7 +10,7 @@ import pytest
 from playwright.sync_api import Page, Route, expect
 
 from events import START, create_event
-from harness import BINARY, Workbench, run_command, wait_until
+from harness import BINARY, READS_REQUEST_BODIES, Workbench, run_command, wait_until
 
 CLICK, PURCHASE = {"event": "click"}, {"event": "purchase"}
 WITH_CONTROL = pytest.mark.parametrize("is_control", [False, True], ids=["trigger", "control"])
@@ -74,6 +74,7 @@ def test_a_download_has_distinct_column_names(workbench: Workbench, is_control: 
 
 
 @WITH_CONTROL
+@READS_REQUEST_BODIES
 def test_replace_after_a_lost_reply_stores_the_query(workbench: Workbench, is_control: bool) -> None:
     """After a lost reply and a change by somebody else, a new Replace says "Query saved" and stores nothing.
 

@@ -103,6 +103,7 @@ def test_a_breakdown_of_conversions_has_its_column_and_its_control(workbench: Wo
     workbench.open_query({**ATTRIBUTION, "conversion_breakdown": ["hour"]}, journey_dataset)
     records = workbench.download_records()
     assert sorted((row["campaign"], row["conversion_hour"], row["conversions"]) for row in records) == [
+        ("", "", "1"),
         ("early", "3", "1"),
         ("it's", "26", "1"),
     ]

@@ -109,7 +109,7 @@ def test_cut_results_are_marked_in_their_files(workbench: Workbench) -> None:
 
     workbench.open_query({"type": "paths", "anchor": SALE, "label": "page", "direction": "backward"}, "cut")
     cells = list_cells(workbench.download_records(), "direction", "is_complete", "is_truncated")
-    assert cells == [("backward", "true", "true")] * 100
+    assert cells == [("backward", "false", "true")] * 100
     workbench.find_button("Save").click()
     workbench.save_as("paths")
     expect(page.get_by_text("Query saved")).to_be_visible()

@@ -13,10 +13,6 @@ from harness import Workbench, run_command, start_node
 CLICKS = {"type": "count", "events": {"event": "click"}}
 
 
-def put_item(workbench: Workbench, path: str, body: object) -> None:
-    assert workbench.page.request.put(f"{workbench.url}/v1/datasets/{path}", data=body).ok
-
-
 def list_items(workbench: Workbench, dataset: str, collection: str, field: str) -> list[Any]:
     items = workbench.page.request.get(f"{workbench.url}/v1/datasets/{dataset}/{collection}").json()[collection]
     return [item[field] for item in items]
@@ -36,7 +32,7 @@ def test_save_does_not_replace_a_newer_report(workbench: Workbench, dataset: str
     workbench.open_query(CLICKS, dataset)
     workbench.find_button("Save").click()
     expect(workbench.page.get_by_label("Name")).to_be_visible()
-    put_item(workbench, f"{dataset}/reports/weekly", {"query": {"type": "users"}})
+    workbench.put_item(f"{dataset}/reports/weekly", {"query": {"type": "users"}})
     workbench.save_as("weekly")
     expect_refusal(workbench)
     assert list_items(workbench, dataset, "reports", "query") == [{"type": "users"}]
@@ -49,7 +45,7 @@ def test_save_does_not_replace_a_newer_table(workbench: Workbench, dataset: str,
     workbench.open_page("tables", dataset)
     expect(workbench.page.get_by_text("No tables")).to_be_visible()
     workbench.find_button("Upload").click()
-    put_item(workbench, f"{dataset}/tables/plans?key=user_id", "user_id,plan\na,free\nb,paid\n")
+    workbench.put_item(f"{dataset}/tables/plans?key=user_id", "user_id,plan\na,free\nb,paid\n")
     choose_file(workbench, tmp_path / "plans.csv", "user_id,plan\nc,free\n")
     workbench.save_as("plans")
     expect_refusal(workbench)
@@ -60,7 +56,7 @@ def test_save_does_not_replace_a_newer_table(workbench: Workbench, dataset: str,
 
 def test_save_does_not_replace_a_newer_audience(workbench: Workbench, dataset: str) -> None:
     workbench.open_query(CLICKS, dataset)
-    put_item(workbench, f"{dataset}/audiences/vip", {"type": "users", "events": {"event": "purchase"}})
+    workbench.put_item(f"{dataset}/audiences/vip", {"type": "users", "events": {"event": "purchase"}})
     workbench.find_button("12").first.click()
     workbench.find_button("Save as audience").click()
     workbench.save_as("vip")
@@ -72,7 +68,7 @@ def test_save_does_not_replace_a_newer_audience(workbench: Workbench, dataset: s
 
 def test_a_new_link_asks_before_it_revokes_a_newer_one(workbench: Workbench, dataset: str) -> None:
     page = workbench.page
-    put_item(workbench, f"{dataset}/reports/weekly", {"query": CLICKS})
+    workbench.put_item(f"{dataset}/reports/weekly", {"query": CLICKS})
     workbench.open_page("saved", dataset)
     workbench.expect_column(0, ["weekly"])
     path = page.request.post(f"{workbench.url}/v1/datasets/{dataset}/reports/weekly/link").json()["path"]
@@ -84,7 +80,7 @@ def test_a_new_link_asks_before_it_revokes_a_newer_one(workbench: Workbench, dat
 
 def test_an_empty_or_changed_file_replaces_no_table(workbench: Workbench, dataset: str, tmp_path: Path) -> None:
     page, path = workbench.page, tmp_path / "plans.csv"
-    put_item(workbench, f"{dataset}/tables/plans?key=user_id", "user_id,plan\na,free\nb,paid\n")
+    workbench.put_item(f"{dataset}/tables/plans?key=user_id", "user_id,plan\na,free\nb,paid\n")
     workbench.open_page("tables", dataset)
     workbench.expect_column(4, ["2"])
     workbench.find_button("Upload").click()

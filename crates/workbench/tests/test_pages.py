@@ -141,7 +141,7 @@ def test_a_secured_cluster_asks_for_a_token_only_over_tls(page: Page, tmp_path: 
         expect(page.locator(".tile strong")).to_have_text(["1", "1"])
 
         page.get_by_role("link", name="Cluster").click()
-        expect(page.get_by_role("alert")).to_contain_text("Ask for a token")
+        expect(page.get_by_text("covers only some datasets cannot see them")).to_be_visible()
         expect(page.get_by_role("link", name="u0")).to_be_visible()
         workbench.find_button("Sign out").click()
         expect(page.get_by_label("Token")).to_be_visible()

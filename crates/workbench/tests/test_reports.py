@@ -113,3 +113,15 @@ def test_a_link_does_not_serve_the_query_that_replaces_its_report(
     expect(page.locator("dialog")).to_have_count(0)
     assert page.request.get(link).status == 401
     assert list_reports(workbench, dataset)[name] == other_query
+
+
+def test_a_link_can_be_clicked_in_another_page(workbench: Workbench, dataset: str) -> None:
+    page = workbench.page
+    link = workbench.url + page.request.post(f"{put_report(workbench, dataset, 'weekly', COUNT)}/link").json()["path"]
+    # The node under another host name is another site.
+    page.goto(workbench.url.replace("127.0.0.1", "localhost"))
+    expect(page.locator("nav")).to_be_visible()
+    path = workbench.download_file(lambda: page.evaluate("link => { location.href = link }", link))
+    assert path.read_text().startswith("campaign,events,users,snapshot\n")
+    assert page.request.get(link, headers={"Host": "rebound.invalid"}).status == 403
+    assert page.request.delete(link.partition("?")[0], headers={"Sec-Fetch-Site": "cross-site"}).status == 403

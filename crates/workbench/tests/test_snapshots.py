@@ -218,3 +218,15 @@ def test_paging_shows_each_event_once_after_a_load_replaced_the_events(
     workbench.find_button(button).click()
     pages.append(read_timeline(workbench))
     assert [name for page in sorted(pages) for name in page] == names
+
+
+@READS_REQUEST_BODIES
+def test_the_users_page_opens_each_timeline_in_the_newest_snapshot(workbench: Workbench) -> None:
+    workbench.commit_events("newest", {}, [create_event(user_id, "click", START) for user_id in "ab"])
+    workbench.open_page("users", "newest", user="a")
+    assert read_timeline(workbench) == ["click"]
+    workbench.commit_events("newest", {}, [create_event("b", "purchase", START)])
+    expire_snapshots(workbench, "newest")
+    workbench.page.locator(".user-list").get_by_title("b", exact=True).click()
+    expect(workbench.page.locator(".events strong")).to_have_text(["click", "purchase"])
+    expect(workbench.page.locator(".timeline .warning")).to_have_count(0)

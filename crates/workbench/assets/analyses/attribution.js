@@ -34,7 +34,8 @@ export function createQuery(dataset, eventTypes) {
 }
 
 /** The engine ranks the groups by the measure on screen, so that no limit hides a large one. */
-export function completeQuery(query) {
+export function completeQuery(query, { keepsRows = false } = {}) {
+  if (keepsRows && query.limit != null) return;
   query.rank_by ??= query.value ? "value" : "conversions";
 }
 
@@ -126,9 +127,14 @@ function createTrendCard(report, metric) {
   );
 }
 
+/** Without `rank_by`, each model has its own largest groups, so its credit for the others is unknown. */
+function isCutByModel({ query, response }) {
+  return response.truncated && !query.rank_by;
+}
+
 function createModelTable(report, groups, metric) {
   const createModelColumn = (model, index) => {
-    const getCredit = ({ credits }) => credits.get(model)?.[metric] ?? 0;
+    const getCredit = ({ credits }) => credits.get(model)?.[metric] ?? (isCutByModel(report) ? null : 0);
     const format = metric === "conversions" && model.endsWith("_touch") ? formatNumber : formatAmount;
     const column = createNumberColumn(formatIdentifier(model), getCredit, {
       format,
@@ -137,7 +143,7 @@ function createModelTable(report, groups, metric) {
       getBarScale: ({ credits }) => findMax([...credits.values()].map((credit) => credit[metric])),
       barColor: getColor(index),
     });
-    return { ...column, footer: format(sumExactly(groups.map(getCredit))) };
+    return { ...column, footer: format(sumExactly(groups.map((group) => getCredit(group) ?? 0))) };
   };
   const keyColumns =
     report.breakdown.length > 0 ? report.createGroupColumns() : [createTextColumn("Group", ({ name }) => name)];
@@ -150,7 +156,7 @@ function createModelTable(report, groups, metric) {
 export function createResult(report) {
   const { query } = report;
   const metrics = Object.entries({ conversions: "Conversions", ...(query.value && { value: "Value" }) });
-  const [metric, actions] = report.createQueryChoice("rank_by", metrics);
+  const [metric, actions] = report.createQueryChoice("rank_by", metrics, "conversions");
   const groups = pivotGroups(report, metric);
   return [
     createSummary(report),
@@ -160,11 +166,24 @@ export function createResult(report) {
         createModelChart(report, groups, metric),
       ),
       query.interval && createTrendCard(report, metric),
-      createCard({}, createModelTable(report, groups, metric)),
+      createCard(
+        { note: isCutByModel(report) && "Each model lists only its own largest groups." },
+        createModelTable(report, groups, metric),
+      ),
     ],
   ];
 }
 
+/** As in a flat result, each model has a record for the conversions without a touch, so that it adds up to the total. */
 export function buildCsv(report) {
-  return report.buildCsv(["model", "conversions", "value"], (row) => [[row.model, row.conversions, row.value]]);
+  const { query, response, breakdown, isRangeOpen } = report;
+  const keys = { group: breakdown.map(() => null), period: query.interval && null };
+  const unattributedRows = listModels(query)
+    .map((model) => ({ ...response.unattributed, ...keys, model, open: isRangeOpen, isUnattributed: true }))
+    .filter((row) => row.conversions > 0);
+  return report.buildCsv(
+    ["model", "conversions", "value", "is_attributed"],
+    (row) => [[row.model, row.conversions, row.value, !row.isUnattributed]],
+    [...report.rows, ...unattributedRows],
+  );
 }

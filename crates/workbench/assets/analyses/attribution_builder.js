@@ -23,7 +23,7 @@ function createModelSection(form, query) {
   const createToggle = (model) => {
     const onclick = () => {
       // The control of a model's parameter goes with the model.
-      if (models.includes(model)) delete query[MODEL_PARAMETERS[model]];
+      if (model in MODEL_PARAMETERS) form.toggleField(query, MODEL_PARAMETERS[model], !models.includes(model));
       form.setList(
         query,
         "models",

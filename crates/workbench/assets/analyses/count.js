@@ -9,6 +9,7 @@ import { createCard } from "../controls/widgets.js";
 import { runQueryAt } from "../lib/api.js";
 import { html } from "../lib/dom.js";
 import { describeMatcher, formatAmount, formatCompact, formatIdentifier, formatNumber, toList } from "../lib/format.js";
+import { getPropertyType } from "../lib/properties.js";
 
 const MAX_FILLED_ROW_COUNT = 100_000;
 const STATISTICS = ["count", "sum", "mean", "user_mean", "user_variance"];
@@ -87,7 +88,7 @@ export function createResult(report) {
   });
   const statistics = listStatistics(query);
   const getFormat = (name) =>
-    name === "sum" && report.dataset.properties[query.sum] === "decimal" ? formatAmount : formatNumber;
+    name === "sum" && getPropertyType(report.dataset, query.sum) === "decimal" ? formatAmount : formatNumber;
   const describeTarget = (row) => ({
     title: describeMatcher(query.events),
     count: row.events,

@@ -8,15 +8,19 @@ import { createSection } from "../controls/form.js";
 import { createMatcherField, createOptionalMatcher } from "../controls/matcher.js";
 import { createBreakdownSection } from "../controls/sections.js";
 import { createCard } from "../controls/widgets.js";
+import { html } from "../lib/dom.js";
 import { formatAmount, formatCompact, formatGroup, formatNumber, formatPercentage, sumBy } from "../lib/format.js";
 import { markPeriod } from "./report.js";
+
+const CONVERSION_NOTE =
+  "Reach and exposures count only the events before a user's first conversion. Remove the conversion to count all.";
 
 export const title = "Frequency";
 export const summary = "How often users see an event, and how often they then convert";
 
-export function createQuery(_, eventTypes) {
-  const conversion = eventTypes.length > 1 ? { event: eventTypes.at(-1) } : undefined;
-  return { type: "frequency", events: { event: eventTypes[0] }, conversion };
+/** It has no conversion, which would remove exposures. */
+export function createQuery(_, [event]) {
+  return { type: "frequency", events: { event } };
 }
 
 export function createBuilder(form, query) {
@@ -164,6 +168,7 @@ export function createResult(report) {
   const [rows, labels] = [report.rows.slice(0, MAX_SERIES), listFrequencies(report)];
   const isGrouped = report.breakdown.length > 0;
   return [
+    rows[0].converters && html.small({}, CONVERSION_NOTE),
     !isGrouped && createSummary(report, rows[0]),
     createHistogram(report, rows, labels),
     rows[0].converters && createRateChart(report, rows, labels),

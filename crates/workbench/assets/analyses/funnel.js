@@ -25,7 +25,7 @@ export function createQuery(_, eventTypes) {
   return { type: "funnel", steps: [...steps, {}, {}].slice(0, Math.max(steps.length, 2)), window: "7d" };
 }
 
-const OPEN_NOTE = "The data ends before the window of the last attempts does, so later steps can still grow.";
+const OPEN_NOTE = "The data ends before the window of the last attempts does, so the numbers can still grow.";
 
 /** In any order, entry `index` counts the users who did that many steps, whichever they are. */
 function describeStep({ order, steps }, index) {
@@ -45,6 +45,11 @@ function describeDropped(query, row, index) {
   const [cell, minus] = [`/users/${index - 1}`, `/users/${index}`];
   const count = row.users[index - 1] - row.users[index];
   return { title: `Dropped off before ${describeStep(query, index)}`, count, rows: [row], cell, minus };
+}
+
+/** The first step can grow only while the range is open, and the others until the window ends. */
+function isStepOpen(report, index) {
+  return index === 0 ? report.isRangeOpen : report.response.open;
 }
 
 function getConversionRate(row) {
@@ -144,7 +149,7 @@ function createDurationChart(report) {
 
 function createSummary(report, row) {
   const createTile = (label, index) => ({
-    label: markPeriod(label, { open: row.open && index > 0 }),
+    label: markPeriod(label, { open: isStepOpen(report, index) }),
     value: report.createSampleLink(describeReached(report.query, row, index)),
     detail: describeStep(report.query, index),
   });
@@ -186,9 +191,13 @@ function createStepTable(report, row) {
 function createGroupTable(report) {
   const { query, rows } = report;
   const stepColumns = query.steps.map((_, index) =>
-    createNumberColumn(describeStep(query, index), (row) => row.users[index], {
-      getAction: (row) => report.createSampleAction(describeReached(query, row, index)),
-    }),
+    createNumberColumn(
+      markPeriod(describeStep(query, index), { open: !query.interval && isStepOpen(report, index) }),
+      (row) => row.users[index],
+      {
+        getAction: (row) => report.createSampleAction(describeReached(query, row, index)),
+      },
+    ),
   );
   const rateColumn = createNumberColumn(
     markPeriod("Conversion", { open: report.response.open && !query.interval }),

@@ -4,7 +4,8 @@
 // - `createQuery(dataset, eventTypes)`, a first query that suits the data;
 // - `createBuilder(form, query)`, the controls of its own fields;
 // - `createResult(report)` and `buildCsv(report)`, for a response that has rows;
-// - optionally `completeQuery(query)`, which sets the absent fields that the page needs;
+// - optionally `completeQuery(query, {keepsRows})`, which sets the absent fields that the page needs, with `keepsRows` only
+//   those that leave the rows as they are;
 // - optionally `viewFields`, the fields of the query by their former names in a view;
 // - optionally `loadWarnings(report)`, for what only further queries reveal.
 

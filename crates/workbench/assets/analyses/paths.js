@@ -8,11 +8,13 @@ import { createMatcherField, createOptionalMatcher } from "../controls/matcher.j
 import { createCard } from "../controls/widgets.js";
 import { html } from "../lib/dom.js";
 import { describeMatcher, findMax, formatCount, formatPercentage, sumBy } from "../lib/format.js";
+import { markPeriod } from "./report.js";
 
 const DEFAULT_DEPTH = 4;
 const DEFAULT_LIMIT = 100;
 const ANCHOR_NOTE = "Each user has one path, from their first anchor event in the date range.";
-const OPEN_NOTE = "The data ends before the window of the last paths does, so those can still grow longer.";
+const OPEN_NOTE = "* The data ends before the window of the last paths does, so those can still grow longer.";
+const OPEN_BACKWARD_NOTE = "* The data ends before the date range does, so the numbers can still grow.";
 const LABEL_COUNT_OPTIONS = [5, 10, 20].map((count) => [count, `Top ${count}`]);
 const DIRECTION_OPTIONS = [
   ["forward", "What follows it"],
@@ -77,6 +79,8 @@ export function createResult(report) {
     `The paths of ${formatCount(unlistedCount, "user")} are rarer than these. The diagram counts them too.`;
   const heading = `${formatCount(response.total_users, "user")} ${isBackward ? "before" : "after"} ${describeMatcher(query.anchor)}`;
 
+  const openNote = response.open && (isBackward ? OPEN_BACKWARD_NOTE : OPEN_NOTE);
+
   const orderByTime = (path) => (isBackward ? path.toReversed() : path);
   const pathColumn = {
     header: "Path",
@@ -89,13 +93,13 @@ export function createResult(report) {
         ),
       ),
   };
-  const userColumn = createNumberColumn("Users", (row) => row.users, {
+  const userColumn = createNumberColumn(markPeriod("Users", response), (row) => row.users, {
     getAction: (row) => getAction(row, orderByTime(row.path).join(" → ")),
     getDetail: (row) => formatPercentage(row.users / response.total_users),
     barRows: rows,
   });
   return [
-    createCard({ title: heading, actions, note: [ANCHOR_NOTE, response.open && OPEN_NOTE] }, sankey),
+    createCard({ title: heading, actions, note: [ANCHOR_NOTE, openNote] }, sankey),
     createCard({ note }, createTable([pathColumn, userColumn], rows)),
   ];
 }

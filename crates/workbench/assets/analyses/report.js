@@ -101,6 +101,8 @@ export class Report {
     // Rows without a period have the mark of the whole response.
     const isOpen = response.open || (["count", "attribution", "frequency"].includes(query.type) && this.isRangeOpen);
     this.rows = isOpen && !query.interval ? response.rows.map((row) => ({ ...row, open: true })) : response.rows;
+    /** An attribution whose conversions have no touch has totals, but no rows. */
+    this.hasContent = response.rows.length > 0 || response.total?.conversions > 0;
   }
 
   /** Returns the chosen value among `options`, which are `[value, label]` pairs, and a control that changes it. */
@@ -114,9 +116,9 @@ export class Report {
   }
 
   /** Like `createChoice`, for the field `name` of the query. */
-  createQueryChoice(name, options) {
-    const onChange = (option) => this.onQueryChange(name, option);
-    return [this.query[name], options.length > 1 && createSegments(options, this.query[name], onChange)];
+  createQueryChoice(name, options, defaultValue) {
+    const [value, onChange] = [this.query[name] ?? defaultValue, (option) => this.onQueryChange(name, option)];
+    return [value, options.length > 1 && createSegments(options, value, onChange)];
   }
 
   /** Like `createTiles`, for numbers that cover the whole range. */

@@ -2,11 +2,12 @@
 
 import { MAX_SERIES, formatPercentageTick } from "../charts/frame.js";
 import { createLineChart } from "../charts/lines.js";
-import { createNumberColumn, createNumberLink, createTable, createTextColumn } from "../charts/table.js";
+import { createNumberLink, createTable, createTextColumn } from "../charts/table.js";
 import { createSection } from "../controls/form.js";
 import { createMatcherField } from "../controls/matcher.js";
 import { INTERVAL_OPTIONS, createBreakdownSection } from "../controls/sections.js";
 import { createCard, createSelect } from "../controls/widgets.js";
+import { addPeriods, parseInstant } from "../lib/dates.js";
 import { html } from "../lib/dom.js";
 import { findMax, formatIdentifier, formatNumber, formatPercentage, sumBy } from "../lib/format.js";
 import { markPeriod } from "./report.js";
@@ -107,6 +108,22 @@ function createHeatColumn(report, header, period, maxRate, unit) {
   return { header, createCell };
 }
 
+/** Returns whether users can still join the cohort of `row`. */
+function isCohortOpen({ query: { interval = "day", timezone }, range, completeUntil }, { cohort }) {
+  return Math.min(parseInstant(addPeriods(cohort, 1, interval), timezone), range.end) > completeUntil;
+}
+
+function createSizeColumn(report) {
+  const createCell = (row) => {
+    const target = { title: "Cohort", count: row.cohort_size, rows: [row], cell: "/cohort_size" };
+    return html.td(
+      { class: "number" },
+      html.div({}, report.createSampleLink(target), isCohortOpen(report, row) && "*"),
+    );
+  };
+  return { header: "Users", getValue: (row) => row.cohort_size, createCell, isNumeric: true };
+}
+
 function createHeatMap(report, groups) {
   const groupOptions = groups.map(({ key, name }) => [key, name]);
   const [groupKey, groupControl] = report.createChoice("group", groupOptions, {
@@ -117,15 +134,13 @@ function createHeatMap(report, groups) {
   const names = listPeriodNames(report);
   // Period 0 is often near 100%, and would leave little contrast for the others.
   const maxRate = findMax(rows.map((row) => findMax(row.users.slice(1)) / row.cohort_size)) || 1;
-  const getAction = (row) =>
-    report.createSampleAction({ title: "Cohort", count: row.cohort_size, rows: [row], cell: "/cohort_size" });
   const columns = [
     createTextColumn("Cohort", (row) => markPeriod(row.cohort, { partial: row.partial })),
-    createNumberColumn("Users", (row) => row.cohort_size, { getAction }),
+    createSizeColumn(report),
     names.slice(0, MAX_HEAT_MAP_PERIODS).map((name, period) => createHeatColumn(report, name, period, maxRate, unit)),
   ];
   const note = [
-    rows.some((row) => !row.open && row.complete_periods < names.length) &&
+    rows.some((row) => isCohortOpen(report, row) || (!row.open && row.complete_periods < names.length)) &&
       "* The data ends before the period does, so it can still grow.",
     ...report.describeMarks(OPEN_NOTE),
     names.length > MAX_HEAT_MAP_PERIODS && `The CSV has the periods after the first ${MAX_HEAT_MAP_PERIODS}.`,

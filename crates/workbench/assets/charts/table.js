@@ -3,14 +3,14 @@
 import { createButton } from "../controls/widgets.js";
 import { html, updateChildren } from "../lib/dom.js";
 import { findMax, formatNumber } from "../lib/format.js";
-import { isNumber } from "../lib/json.js";
+import { compareNumbers, isNumber } from "../lib/json.js";
 
 /** Text of more characters may break within a word, so that it pushes no column out of view. */
 const MAX_UNBROKEN_LENGTH = 20;
 
-function compareValues(left, right) {
+export function compareValues(left, right) {
   if (left == null || right == null) return (left != null) - (right != null);
-  return isNumber(left) ? left - right : String(left).localeCompare(right, undefined, { numeric: true });
+  return isNumber(left) ? compareNumbers(left, right) : String(left).localeCompare(right, undefined, { numeric: true });
 }
 
 /** Shows `text`, as a button if `onSelect` is given. */

@@ -3,7 +3,7 @@
 import { splitDuration, splitTypedDuration } from "../lib/dates.js";
 import { html } from "../lib/dom.js";
 import { parseNumber } from "../lib/json.js";
-import { addComputedProperties } from "../lib/properties.js";
+import { addComputedProperties, getCurrentName } from "../lib/properties.js";
 import { bindField } from "./fields.js";
 import { createPickerButton } from "./picker.js";
 import { createButton, createSelect } from "./widgets.js";
@@ -34,8 +34,8 @@ function createFieldRow(label, object, name, ...controls) {
 }
 
 export class Form {
-  /** By field name, the list that a checkbox stood for when it was unchecked. Checking it restores the list. */
-  #uncheckedLists = new Map();
+  /** By field name, the value that was removed when its option was turned off. Turning it on restores the value. */
+  #removedValues = new Map();
 
   /** `onChange(needsRebuild)` follows every edit. Typing needs no rebuild, which would swallow the next click. */
   constructor(dataset, onChange, getComputed = () => []) {
@@ -49,7 +49,15 @@ export class Form {
 
   /** Forgets the values of the previous query. */
   reset() {
-    this.#uncheckedLists.clear();
+    this.#removedValues.clear();
+  }
+
+  /** Removes the field `name`, which belongs to an option, or with `isEnabled` restores it. The caller reports the edit. */
+  toggleField(object, name, isEnabled) {
+    if (!isEnabled) {
+      this.#removedValues.set(name, object[name]);
+      delete object[name];
+    } else if (this.#removedValues.get(name) !== undefined) object[name] ??= this.#removedValues.get(name);
   }
 
   /** Sets a field, or removes it if `value` is undefined. */
@@ -77,8 +85,8 @@ export class Form {
 
   createCheckboxRow(label, object, name, defaultValue = false) {
     const onchange = ({ target }) => {
-      if (Array.isArray(object[name])) this.#uncheckedLists.set(name, object[name]);
-      const value = target.checked && (this.#uncheckedLists.get(name) ?? true);
+      if (Array.isArray(object[name])) this.#removedValues.set(name, object[name]);
+      const value = target.checked && (this.#removedValues.get(name) ?? true);
       this.setField(object, name, value === defaultValue ? undefined : value);
     };
     const checkbox = html.input({ type: "checkbox", checked: Boolean(object[name] ?? defaultValue), onchange });
@@ -148,7 +156,8 @@ export class Form {
   /** `onPick` receives the name of a property, or undefined for `emptyLabel`. */
   createPropertyPicker(property, { emptyLabel = "None", types }, onPick) {
     const listChoices = () => [{ label: emptyLabel }, ...this.listProperties(types)];
-    const options = { label: "Search properties", listChoices, onPick, isSelected: (value) => value === property };
+    const isSelected = (value) => value === getCurrentName(this.dataset, property);
+    const options = { label: "Search properties", listChoices, onPick, isSelected };
     return createPickerButton(property ?? emptyLabel, options);
   }
 

@@ -3,7 +3,8 @@
 import { html } from "../lib/dom.js";
 import { OPERATOR_LABELS, describeEvents, formatCompact, formatValue, toList } from "../lib/format.js";
 import { cloneJson, parseNumber } from "../lib/json.js";
-import { getPropertyType, suggestValues } from "../lib/suggestions.js";
+import { getPropertyType } from "../lib/properties.js";
+import { suggestValues } from "../lib/suggestions.js";
 import { bindField } from "./fields.js";
 import { createPickerButton, openPicker } from "./picker.js";
 import { createButton, createIconButton, createSelect } from "./widgets.js";

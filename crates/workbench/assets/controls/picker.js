@@ -26,10 +26,11 @@ function positionPopover(popover, anchor) {
  * - `onPick(value)` receives the choice. `isSelected(value)` marks choices.
  * - With `onToggle(value)`, each choice also has a checkbox, which calls it and keeps the picker open.
  * - Enter picks what was typed, or else the only choice that starts with it. With `isExact`, it completes nothing.
+ *   Until something is typed or reached with the arrow keys, it only closes the picker.
  */
 export function openPicker(anchor, options) {
   const { label, listChoices, parseCustom, onPick, onToggle, isExact, isSelected = () => false } = options;
-  let [choices, activeIndex, searchTimer, pendingSearch] = [[], 0, 0, null];
+  let [choices, activeIndex, searchTimer, pendingSearch] = [[], -1, 0, null];
   const input = html.input({ type: "search", placeholder: label, "aria-label": label, autocomplete: "off" });
   const list = html.div({ class: "choices", role: "listbox" }, html.p({}, "Loading…"));
   const popover = html.div({ class: "picker", popover: "auto" }, input, list);
@@ -77,8 +78,9 @@ export function openPicker(anchor, options) {
     const value = text === "" || choices[0]?.label === text ? undefined : parseCustom?.(text);
     if (value !== undefined) choices.unshift({ value, label: text, detail: "as typed" });
     const completions = matches.filter((choice) => normalizeText(choice.label).startsWith(normalizeText(text)));
-    if (!isExact && completions.length === 1) activeIndex = choices.indexOf(completions[0]);
-    else activeIndex = text === "" || choices[0]?.label === text ? 0 : -1;
+    if (text === "") activeIndex = -1;
+    else if (!isExact && completions.length === 1) activeIndex = choices.indexOf(completions[0]);
+    else activeIndex = choices[0]?.label === text ? 0 : -1;
     pendingSearch = null;
     renderChoices(errorMessage);
   }
@@ -88,6 +90,7 @@ export function openPicker(anchor, options) {
     if (!step && event.key !== "Enter") return;
     event.preventDefault();
     await pendingSearch;
+    if (!step && activeIndex < 0 && input.value === "") return popover.hidePopover();
     if (choices.length === 0) return;
     if (!step && activeIndex < 0) {
       renderChoices(`“${input.value}” is not a choice. Select one from the list.`);

@@ -3,7 +3,7 @@
 import { html, runAfterClick } from "../lib/dom.js";
 import { toList } from "../lib/format.js";
 import { parseNumber } from "../lib/json.js";
-import { USER_KEY, renameProperty } from "../lib/properties.js";
+import { USER_KEY, getCurrentName, renameProperty } from "../lib/properties.js";
 import { createDateRangeSection, createFilterRangeRows } from "./date_range.js";
 import { bindField } from "./fields.js";
 import { createCollapsibleSection, createRow, createSection } from "./form.js";
@@ -48,10 +48,11 @@ export function createBreakdownChips(form, query, field, addLabel) {
       html.span({}, name),
       createIconButton("remove", `Remove ${name}`, () => setProperties(listProperties().toSpliced(index, 1))),
     );
+  const isListed = (property) => listProperties().some((name) => getCurrentName(form.dataset, name) === property);
   const addProperty = (event) =>
     openPicker(event.currentTarget, {
       label: "Search properties",
-      listChoices: () => form.listProperties().filter(({ value }) => !listProperties().includes(value)),
+      listChoices: () => form.listProperties().filter(({ value }) => !isListed(value)),
       onPick: (name) => setProperties([...listProperties(), name]),
     });
   const addButton =
@@ -145,15 +146,28 @@ function createComputedSection(form, query) {
   return createCollapsibleSection("Computed properties", entries.length > 0, entries.map(createEntry), addButton);
 }
 
+/** A maximum makes the default minimum 0, so typing the first one states the minimum of 1, unless that excludes it. */
+function createTimesRow(form, filter) {
+  const formatDefault = () => (filter.max_count == null ? "1" : "0");
+  const minInput = form.createNumberInput("At least", filter, "min_count", formatDefault());
+  const maxInput = form.createNumberInput("At most", filter, "max_count", "max");
+  let previousMax = filter.max_count ?? 0;
+  maxInput.addEventListener("change", () => {
+    const setMinimum = (count) => {
+      minInput.value = count ?? "";
+      form.setField(filter, "min_count", count, false);
+    };
+    if (filter.max_count === 0 && filter.min_count === 1) setMinimum(undefined);
+    else if (filter.max_count && filter.min_count == null && previousMax === 0) setMinimum(1);
+    previousMax = filter.max_count ?? 0;
+    minInput.placeholder = formatDefault();
+  });
+  return createRow("Times", null, minInput, "to", maxInput);
+}
+
 function createUserFilterSection(form, query) {
   const createRows = (filter) => [
-    createRow(
-      "Times",
-      null,
-      form.createNumberInput("At least", filter, "min_count", "min"),
-      "to",
-      form.createNumberInput("At most", filter, "max_count", "max"),
-    ),
+    createTimesRow(form, filter),
     createFilterRangeRows(form, query, filter),
     createAudienceRow(form, filter),
   ];

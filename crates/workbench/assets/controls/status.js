@@ -60,6 +60,11 @@ export function createStatusLine({ snapshot, watermark, complete_until, lag_seco
   );
 }
 
+/** Explains why a query for all events, whose response has `stats`, found none. */
+export function describeMissingEvents({ has_row_filter }) {
+  return has_row_filter ? "No event passes the row filter of your token." : "The dataset has no events.";
+}
+
 export function formatInstant(timestamp) {
   return `${timestamp.slice(0, 19).replace("T", " ")} UTC`;
 }

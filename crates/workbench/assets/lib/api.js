@@ -75,7 +75,7 @@ export async function callApi(
     const problem = timeout.aborted
       ? `did not answer within ${timeoutSeconds} s`
       : `sent no valid response: ${error.message}`;
-    throw new ApiError("unreachable", `${location.host} ${problem}`);
+    throw new ApiError("unreachable", `${location.host} ${problem}`, remedies?.unreachable);
   }
   if (response.status < 500 && unconfirmedWrite?.key === key) unconfirmedWrite = null;
   if (response.ok) return content;

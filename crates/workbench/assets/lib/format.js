@@ -83,6 +83,11 @@ export function formatIdentifier(identifier) {
   return identifier[0].toUpperCase() + identifier.slice(1).replaceAll("_", " ");
 }
 
+/** Returns a pattern that matches `text`, in JavaScript and in a query. */
+export function escapeRegex(text) {
+  return text.replace(/[\\.+*?()|[\]{}^$]/g, "\\$&");
+}
+
 /** Returns the items of a field that holds nothing, one item or a list. */
 export function toList(value) {
   return value == null ? [] : [value].flat();

@@ -97,6 +97,13 @@ export function parseNumber(text) {
   return parseJson(sign + BigInt(whole.replaceAll(",", "")) + (fraction ? `.${fraction}` : ""));
 }
 
+/** Orders two numbers by all their digits. */
+export function compareNumbers(left, right) {
+  const hasExponent = /e/i.test([left, right].join());
+  if (left - right !== 0 || hasExponent) return left - right;
+  return Number(sumExactly([left, `-${right}`.replace("--", "")]));
+}
+
 /** Adds numbers of a response, which are in decimal notation, without a rounding error. */
 export function sumExactly(numbers) {
   const parts = numbers.map((number) => String(number).split("."));

@@ -24,13 +24,18 @@ export function saveReport(dataset, { name, query, view }, { signal, isCreateOnl
   });
 }
 
-/** Copies `report` to `name`, and deletes the original with its link. Only its owner or an admin can save the copy. */
-export async function renameReport(dataset, report, { name, signal, isCreateOnly }) {
-  if (name === report.name) return;
+/** Fails if the report `name` uses tables of a namespace, in whose place a query would read those of the token. */
+export async function checkReportTables(dataset, name, signal) {
+  await callApi(formatItemPath(dataset, "reports", name), { signal }).catch((error) => {
+    if (error.code !== "not_found") throw error;
+  });
+}
+
+/** Copies `report` to `name`, without its link. Only its owner or an admin can. */
+export async function copyReport(dataset, report, { name, signal, isCreateOnly, remedies }) {
   const { query, view, parameters, owner } = report;
   const body = { query, view, parameters, owner, is_unchecked: true };
-  await callApi(formatSavePath(dataset, name, !isCreateOnly), { method: "PUT", body, signal, isCreateOnly });
-  await callApi(formatItemPath(dataset, "reports", report.name), { method: "DELETE", signal });
+  await callApi(formatSavePath(dataset, name, !isCreateOnly), { method: "PUT", body, signal, isCreateOnly, remedies });
 }
 
 /** Returns `{key, page, dataset, name, query, view}` for each. */

@@ -1,6 +1,8 @@
 // The most frequent values of a property, from a `count` with a breakdown.
 
 import { runQuery } from "./api.js";
+import { escapeRegex } from "./format.js";
+import { getPropertyType } from "./properties.js";
 
 const SUGGESTION_LIMIT = 200;
 const MAIN_EVENT_TYPE_COUNT = 4;
@@ -39,11 +41,6 @@ async function countValues(dataset, property, event, conditions) {
   return runCachedQuery(dataset, query);
 }
 
-export function getPropertyType(dataset, property) {
-  const type = dataset.properties[property];
-  return property === "event_type" || type === "unknown" ? "string" : type;
-}
-
 /**
  * Returns `{value, eventCount}` for frequent values of `property` on the types `event`. If there are too many to list,
  * they are the most frequent recent ones of those that contain `searchText`.
@@ -51,7 +48,7 @@ export function getPropertyType(dataset, property) {
 export async function suggestValues(dataset, property, { event, searchText = "" } = {}) {
   let response = await countValues(dataset, property, event, []);
   if (response.truncated && searchText !== "" && getPropertyType(dataset, property) === "string") {
-    const pattern = `(?i)${searchText.replace(/[\\.+*?()|[\]{}^$]/g, "\\$&")}`;
+    const pattern = `(?i)${escapeRegex(searchText)}`;
     response = await countValues(dataset, property, event, [{ property, op: "regex", value: pattern }]);
   }
   return response.rows.map((row) => ({ value: row.group[0], eventCount: row.events }));

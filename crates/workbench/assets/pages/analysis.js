@@ -18,8 +18,9 @@ import { RequestSlot } from "../lib/api.js";
 import { downloadCsv } from "../lib/csv.js";
 import { html, setChildren } from "../lib/dom.js";
 import { cloneJson, isSameJson, parseJson } from "../lib/json.js";
+import { describeForeignItem, getNamespaceSuffix } from "../lib/namespaces.js";
 import { formatRoute, pushRoute, replaceRoute } from "../lib/route.js";
-import { listReports } from "../lib/saved_queries.js";
+import { checkReportTables, listReports } from "../lib/saved_queries.js";
 import { listMainEventTypes } from "../lib/suggestions.js";
 import { QueryEditor, parseQuery } from "./query_editor.js";
 import { openSaveDialog } from "./saved.js";
@@ -93,17 +94,20 @@ class AnalysisPage {
     this.#updateTitle();
   }
 
-  #updateTitle() {
+  #isUnsaved() {
     // The page and the builder add these fields to every query that lacks them.
     const addDefaults = (query) => {
       const copy = { events: {}, ...cloneJson(query) };
       this.analysis.completeQuery?.(copy);
       return copy;
     };
-    const isUnsaved = this.name && !isSameJson(addDefaults(this.query), addDefaults(this.savedQuery));
+    return Boolean(this.name) && !isSameJson(addDefaults(this.query), addDefaults(this.savedQuery));
+  }
+
+  #updateTitle() {
     setChildren(
       this.#title,
-      isUnsaved && html.span({ class: "state warning" }, "Unsaved"),
+      this.#isUnsaved() && html.span({ class: "state warning" }, "Unsaved"),
       this.name ?? this.analysis.title,
     );
   }
@@ -135,7 +139,7 @@ class AnalysisPage {
   #updateStaleState() {
     const isStale = this.editor.unappliedText !== undefined;
     setChildren(this.#staleNotice, isStale && createWarning(STALE_RESULT_WARNING));
-    this.#csvButton.disabled = isStale || !(this.#results.ariaBusy || this.#report?.rows.length);
+    this.#csvButton.disabled = isStale || !(this.#results.ariaBusy || this.#report?.hasContent);
   }
 
   #replaceQuery(query, name) {
@@ -177,6 +181,7 @@ class AnalysisPage {
     this.#stopTimer();
     this.#setRunning(true);
     try {
+      if (getNamespaceSuffix(this.name) && !this.#isUnsaved()) await checkReportTables(dataset, this.name, signal);
       const result = await fetchResult(dataset, query, signal);
       const onViewChange = () => this.#changeView();
       const onQueryChange = (name, value) => this.editor.form.setField(this.query, name, value);
@@ -216,7 +221,7 @@ class AnalysisPage {
   }
 
   #renderReport() {
-    const { rows, warnings, truncated, total, stats } = this.#report.response;
+    const { warnings, truncated, stats } = this.#report.response;
     const { range } = this.#report;
     const loadedWarnings = html.div({ class: "stack" });
     this.analysis.loadWarnings?.(this.#report).then((notices) => setChildren(loadedWarnings, notices));
@@ -228,11 +233,17 @@ class AnalysisPage {
           html.code({}, `userseq load ${this.dataset.name} FILE... --add-columns`),
           ".",
         )
-      : createEmptyState("No matching events", "Widen the date range, or remove a condition or a user filter.");
+      : createEmptyState(
+          "No matching events",
+          "Widen the date range, or remove a condition or a user filter.",
+          stats.has_row_filter && " Your token's row filter also applies.",
+        );
+    const namespaceWarning = describeForeignItem(this.name);
     hideTooltip();
     setChildren(
       this.#results,
       range.start === range.end && createWarning(EMPTY_RANGE_MESSAGE),
+      namespaceWarning && createWarning(namespaceWarning),
       warnings.map(createWarning),
       loadedWarnings,
       truncated &&
@@ -243,7 +254,7 @@ class AnalysisPage {
         this.query.rank_by &&
         !this.savedQuery.rank_by &&
         createWarning("The saved query has no rank_by, so its download and its link list other groups. Save it again."),
-      !isDatasetEmpty && (rows.length > 0 || total?.conversions > 0)
+      !isDatasetEmpty && this.#report.hasContent
         ? this.analysis.createResult(this.#report)
         : createCard({}, emptyState),
     );

@@ -1,7 +1,7 @@
 // The state of the cluster. Each part loads by itself, since a token may cover only some of them.
 
 import { createNumberColumn, createTable, createTextColumn } from "../charts/table.js";
-import { createWarning, formatInstant, loadInto } from "../controls/status.js";
+import { createWarning, describeMissingEvents, formatInstant, loadInto } from "../controls/status.js";
 import { createButton, createCard, createPageHeader, createTiles, showToast } from "../controls/widgets.js";
 import { callApi, getToken, runQuery } from "../lib/api.js";
 import { html } from "../lib/dom.js";
@@ -9,15 +9,25 @@ import { formatBytes, formatCount, formatNumber, formatPercentage, formatSeconds
 import { formatRoute } from "../lib/route.js";
 
 const REFRESH_MILLISECONDS = 5000;
+const FORBIDDEN_NOTE = "A token that has a row filter or covers only some datasets cannot see them.";
 const STATE_TONES = { up: "good", committed: "good", down: "bad" };
 
 /** The order of each table, by title, which outlasts a refresh. */
 const tableStates = new Map();
 
-function createStateColumn() {
-  const createCell = ({ state }) =>
-    html.td({}, html.span({ class: ["state", STATE_TONES[state] ?? "warning"] }, state));
-  return { header: "State", getValue: (row) => row.state, createCell };
+function createStateColumn(getValue = (row) => row.state) {
+  const createCell = (row) =>
+    html.td({}, html.span({ class: ["state", STATE_TONES[getValue(row)] ?? "warning"] }, getValue(row)));
+  return { header: "State", getValue, createCell };
+}
+
+/** The cluster counts a node as down only some time after it has stopped answering. */
+function isAnswering(node) {
+  return node.state !== "down" && !node.is_unresponsive;
+}
+
+function describeNodeState(node) {
+  return node.state === "down" || isAnswering(node) ? node.state : "not answering";
 }
 
 function createTableCard(title, columns, rows, emptyText) {
@@ -43,10 +53,15 @@ function describeReplication({ partition_count, under_replicated_partitions, una
   };
 }
 
-function describeQuorum(nodes) {
+function describeWrites({ nodes, unavailable_partitions }) {
   const voters = nodes.filter((node) => node.voter);
   const upCount = voters.filter((node) => node.state !== "down").length;
-  const [value, tone] = 2 * upCount > voters.length ? ["Accepted", "good"] : ["No quorum", "bad"];
+  const [value, tone] =
+    2 * upCount <= voters.length
+      ? ["No quorum", "bad"]
+      : unavailable_partitions > 0
+        ? ["Loads refused", "bad"]
+        : ["Accepted", "good"];
   return { label: "Writes", value, tone, detail: `${upCount} of ${formatCount(voters.length, "voter")} up` };
 }
 
@@ -61,7 +76,7 @@ function describeLosses(losses = []) {
 async function loadNodes(signal) {
   const status = await callApi("cluster", { signal });
   const { nodes } = status;
-  const upCount = nodes.filter((node) => node.state !== "down").length;
+  const upCount = nodes.filter(isAnswering).length;
   const tiles = createTiles([
     {
       label: "Nodes up",
@@ -70,7 +85,7 @@ async function loadNodes(signal) {
       tone: upCount < nodes.length && "warning",
     },
     describeReplication(status),
-    describeQuorum(nodes),
+    describeWrites(status),
     { label: "Watermark lag", value: formatSeconds(status.lag_seconds), detail: formatInstant(status.watermark) },
     { label: "Snapshot", value: formatNumber(status.snapshot), detail: "newest visible sequence" },
     {
@@ -79,10 +94,10 @@ async function loadNodes(signal) {
       detail: "on the nodes that are up",
     },
   ]);
-  const readIfUp = (name) => (node) => (node.state === "down" ? null : node[name]);
+  const readIfUp = (name) => (node) => (isAnswering(node) ? node[name] : null);
   const columns = [
     createTextColumn("Node", (node) => node.url),
-    createStateColumn(),
+    createStateColumn(describeNodeState),
     createTextColumn("Zone", (node) => node.zone),
     createTextColumn("Catalog role", (node) => (node.leader ? "leader" : node.voter ? "voter" : "–")),
     createNumberColumn("Partitions", (node) => node.partition_count),
@@ -147,16 +162,31 @@ async function loadHeaviestUsers(dataset, signal) {
       getDetail: (row) => (stats.has_row_filter ? "" : formatPercentage(row.events / stats.event_count)),
     }),
   ];
-  return createTableCard(`Heaviest users of ${dataset.name}`, columns, rows, "The dataset has no events.");
+  return createTableCard(`Heaviest users of ${dataset.name}`, columns, rows, describeMissingEvents(stats));
 }
 
-/** With `isRefreshed`, loads the panel again a while after each response, while the tab is visible. */
-function createPanel(signal, isRefreshed, load) {
+/**
+ * Loads the panel again a while after an error, and with `isRefreshed` after each response, while the tab is visible. If
+ * the token lacks the right, the panel has `forbiddenContent` for good.
+ */
+function createPanel(signal, load, { isRefreshed = true, forbiddenContent } = {}) {
   const panel = html.div({ class: ["stack", isRefreshed && "refreshed"] });
+  let isFinal = false;
+  const loadContent = async () => {
+    try {
+      const content = await load();
+      isFinal = !isRefreshed;
+      return content;
+    } catch (error) {
+      if (error.code !== "forbidden") throw error;
+      isFinal = true;
+      return forbiddenContent;
+    }
+  };
   const refreshPanel = async () => {
-    if (signal.aborted) return;
-    if (!document.hidden || !panel.hasChildNodes()) await loadInto(panel, signal, load);
-    if (isRefreshed) setTimeout(refreshPanel, REFRESH_MILLISECONDS);
+    if (signal.aborted || isFinal) return;
+    if (!document.hidden || !panel.hasChildNodes()) await loadInto(panel, signal, loadContent);
+    setTimeout(refreshPanel, REFRESH_MILLISECONDS);
   };
   refreshPanel();
   return panel;
@@ -165,13 +195,15 @@ function createPanel(signal, isRefreshed, load) {
 export function createClusterPage({ dataset, signal }) {
   const body = html.div(
     { class: "page-body" },
-    createPanel(signal, true, () => loadNodes(signal)),
-    createPanel(signal, true, () => loadRunningQueries(signal)),
+    createPanel(signal, () => loadNodes(signal), {
+      forbiddenContent: createCard({ title: "Nodes", note: FORBIDDEN_NOTE }),
+    }),
+    createPanel(signal, () => loadRunningQueries(signal)),
     dataset &&
       html.div(
         { class: "columns" },
-        createPanel(signal, true, () => loadBulkLoads(dataset, signal)),
-        createPanel(signal, false, () => loadHeaviestUsers(dataset, signal)),
+        createPanel(signal, () => loadBulkLoads(dataset, signal)),
+        createPanel(signal, () => loadHeaviestUsers(dataset, signal), { isRefreshed: false }),
       ),
   );
   return html.div({ class: "page" }, createPageHeader("Cluster", `As ${location.host} sees it`), body);

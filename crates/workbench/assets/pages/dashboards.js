@@ -5,12 +5,19 @@ import { createNameInput, openPrompt } from "../controls/prompt.js";
 import { createButton, createCard, createEmptyState, createIconButton, createPageHeader } from "../controls/widgets.js";
 import { callApi, formatItemPath } from "../lib/api.js";
 import { html } from "../lib/dom.js";
+import { describeVisibility } from "../lib/namespaces.js";
 import { formatRoute } from "../lib/route.js";
 import { listReports } from "../lib/saved_queries.js";
 import { createDashboardPage } from "./dashboard.js";
-import { createActionColumn, createItemList, createNameColumn } from "./item_list.js";
+import {
+  RENAME_REMEDIES,
+  createActionColumn,
+  createItemList,
+  createNameColumn,
+  deleteRenamedItem,
+} from "./item_list.js";
 
-/** `dashboard` is the one to change, if any. */
+/** `dashboard` is the one to change, if any. `onSuccess` receives the name under which it was saved. */
 function openDashboardDialog(dataset, reports, dashboard, onSuccess) {
   const [nameInput, names] = [createNameInput(dashboard?.name), reports.map(({ name }) => name)];
   const chosenNames = new Set(dashboard?.reports.filter((name) => names.includes(name)));
@@ -28,9 +35,12 @@ function openDashboardDialog(dataset, reports, dashboard, onSuccess) {
     nameInput,
     controls: [nameInput, choices],
     knownNames: dashboard ? [dashboard.name] : [],
-    submit: ({ name, ...options }) => {
-      const body = { reports: [...chosenNames] };
-      return callApi(formatItemPath(dataset, "dashboards", name), { ...options, method: "PUT", body });
+    submit: async ({ name, ...options }) => {
+      // With the owner, only those who can delete the original can save it under another name.
+      const body = { reports: [...chosenNames], owner: dashboard?.owner };
+      const remedies = dashboard && name !== dashboard.name ? RENAME_REMEDIES : undefined;
+      await callApi(formatItemPath(dataset, "dashboards", name), { ...options, method: "PUT", body, remedies });
+      return name;
     },
     onSuccess,
   });
@@ -41,10 +51,13 @@ export function createDashboardsPage(options) {
   const { page, dataset, parameters, signal } = options;
   if (parameters.name) return createDashboardPage(options);
 
-  const editDashboard = (dashboard) =>
-    runAction(async () =>
-      openDashboardDialog(dataset, await listReports(dataset, signal), dashboard, () => runAction(() => {})),
-    );
+  const editDashboard = (dashboard) => {
+    const finishEdit = (name) =>
+      runAction(
+        () => dashboard && name !== dashboard.name && deleteRenamedItem(dataset, "dashboards", dashboard.name, name),
+      );
+    runAction(async () => openDashboardDialog(dataset, await listReports(dataset, signal), dashboard, finishEdit));
+  };
   const deleteDashboard = ({ name }) =>
     confirm(`Delete “${name}”?`) && callApi(formatItemPath(dataset, "dashboards", name), { method: "DELETE", signal });
   const columns = [
@@ -65,6 +78,6 @@ export function createDashboardsPage(options) {
 
   const { element, runAction } = createItemList(loadDashboards, signal);
   const newButton = createButton("New", () => editDashboard(), { icon: "add" });
-  const header = createPageHeader("Dashboards", "Everybody who can read the dataset sees its dashboards.", newButton);
+  const header = createPageHeader("Dashboards", describeVisibility("its dashboards"), newButton);
   return html.div({ class: "page" }, header, element);
 }

@@ -116,8 +116,10 @@ export class QueryEditor {
   #createBuilder() {
     try {
       return [this.analysis.createBuilder(this.form, this.query), createCommonSections(this.form, this.query)];
-    } catch (error) {
-      return this.#createJsonEditor(new Error(`The builder cannot show this query: ${error.message}`));
+    } catch {
+      return this.#createJsonEditor(
+        new Error("The builder cannot show this query. Correct the field that its error names."),
+      );
     }
   }
 

@@ -14,14 +14,29 @@ import {
 } from "../controls/widgets.js";
 import { callApi, formatItemPath, isAlreadyExistsError } from "../lib/api.js";
 import { downloadFile } from "../lib/csv.js";
+import { describeDependents } from "../lib/dependents.js";
 import { html } from "../lib/dom.js";
 import { formatIdentifier } from "../lib/format.js";
+import { describeVisibility } from "../lib/namespaces.js";
 import { formatRoute } from "../lib/route.js";
-import { listLocalQueries, listReports, moveLocalQuery, renameReport, saveReport } from "../lib/saved_queries.js";
-import { createActionColumn, createItemList, createNameColumn } from "./item_list.js";
+import { copyReport, listLocalQueries, listReports, moveLocalQuery, saveReport } from "../lib/saved_queries.js";
+import {
+  RENAME_REMEDIES,
+  confirmAction,
+  createActionColumn,
+  createItemList,
+  createNameColumn,
+  deleteRenamedItem,
+} from "./item_list.js";
 
-const SHARING_NOTE = "Everybody who can read the dataset sees its saved queries.";
+const SHARING_NOTE = describeVisibility("its saved queries");
 const DOWNLOAD_REMEDIES = { too_large: "Open the query, set its limit under Limits or narrow it, and save it again." };
+
+/** Resolves to the sentences on what stops working if `report` is deleted or renamed. */
+async function listRemovalEffects(dataset, { name, has_link }, signal) {
+  const dependents = await describeDependents(dataset, { kind: "saved query", name }, "This breaks", signal);
+  return [has_link && "Its CSV link is revoked.", dependents].filter(Boolean);
+}
 
 /**
  * Asks before the report `name` is replaced, if anything depends on it. With `isOtherQuery`, the new one is no edit of it,
@@ -30,14 +45,12 @@ const DOWNLOAD_REMEDIES = { too_large: "Open the query, set its limit under Limi
 async function confirmReportReplacement(dataset, { name, isCreateOnly, signal }, isOtherQuery) {
   const report = !isCreateOnly && (await listReports(dataset, signal)).find((other) => other.name === name);
   if (!report) return;
-  const { schedules = [] } = isOtherQuery && (await callApi(`datasets/${dataset.name}/schedules`, { signal }));
   const effects = [
     // The pointers of parameters may mean other values in another query, so they do not outlast theirs.
     report.parameters && `Replacing “${name}” removes its parameters. Links and schedules that set them will fail.`,
     isOtherQuery && report.has_link && `The CSV link of “${name}” is revoked.`,
-    ...schedules
-      .filter(({ definition }) => definition.output?.report === name)
-      .map((schedule) => `The schedule “${schedule.name}” will write the rows of this query.`),
+    isOtherQuery &&
+      (await describeDependents(dataset, { kind: "saved query", name }, "The rows of this query will go to", signal)),
   ].filter(Boolean);
   if (effects.length > 0 && !confirm(effects.join("\n"))) throw new Error("Choose another name.");
 }
@@ -69,20 +82,27 @@ export function createSavedPage({ dataset, signal }) {
       : name;
 
   /** It copies the newest version, which may be later than the one on screen. */
-  function openRenameDialog({ name, has_link }) {
+  async function openRenameDialog({ name, has_link }) {
+    const effects = await listRemovalEffects(dataset, { name, has_link }, signal);
     const submit = async (options) => {
+      if (options.name === name) return name;
       const report = (await listReports(dataset, options.signal)).find((other) => other.name === name);
       if (!report) throw new Error(`“${name}” no longer exists`);
-      if (options.name !== name) await confirmReportReplacement(dataset, options, true);
-      await renameReport(dataset, report, options);
+      await confirmReportReplacement(dataset, options, true);
+      await copyReport(dataset, report, { ...options, remedies: RENAME_REMEDIES });
+      return options.name;
+    };
+    const finishRename = async (newName) => {
+      await deleteRenamedItem(dataset, "reports", name, newName);
+      showToast("Query renamed");
     };
     openPrompt({
       title: "Rename query",
-      note: `${has_link ? "Its CSV link is revoked. " : ""}Dashboards, scripts and SQL that use the old name stop working.`,
+      note: [...effects, "Scripts that use the old name stop working."].join(" "),
       nameInput: createNameInput(name),
       knownNames: [],
       submit,
-      onSuccess: () => runAction(() => showToast("Query renamed")),
+      onSuccess: (newName) => newName !== name && runAction(() => finishRename(newName)),
     });
   }
 
@@ -102,6 +122,9 @@ export function createSavedPage({ dataset, signal }) {
     const revokeLink = () =>
       confirm(`Revoke the CSV link of “${name}”? It cannot be restored.`) &&
       callApi(`${path}/link`, { method: "DELETE", signal });
+    const deleteReport = async () =>
+      confirmAction(`Delete “${name}”?`, ...(await listRemovalEffects(dataset, { name, has_link }, signal))) &&
+      callApi(path, { method: "DELETE", signal });
     const createAction = (icon, label, action) => createIconButton(icon, `${label} ${name}`, () => runAction(action));
     return [
       has_link && createAction("unlink", "Revoke the CSV link of", revokeLink),
@@ -109,12 +132,8 @@ export function createSavedPage({ dataset, signal }) {
       createAction("download", "Download", () =>
         downloadFile(`${name}.csv`, `${path}/result?format=csv`, signal, DOWNLOAD_REMEDIES),
       ),
-      createIconButton("rename", `Rename ${name}`, () => openRenameDialog({ name, has_link })),
-      createAction(
-        "remove",
-        "Delete",
-        () => confirm(`Delete “${name}”?`) && callApi(path, { method: "DELETE", signal }),
-      ),
+      createAction("rename", "Rename", () => openRenameDialog({ name, has_link })),
+      createAction("remove", "Delete", deleteReport),
     ];
   }
 

@@ -11,8 +11,24 @@ function describeTask({ definition: { audience, output } }) {
   return audience ? `Save the audience ${audience.name}` : `Write “${output.report}” to ${output.location}`;
 }
 
-function describeLastRun({ last_due_at, last_error }) {
-  return last_due_at ? `${formatInstant(last_due_at)}: ${last_error ?? "succeeded"}` : "None yet";
+/** Replaces the XML of an error of S3 in `message` by its code and its text. */
+function formatRunError(message) {
+  const readElement = (name) => new RegExp(`<${name}>([^<]*)`).exec(message)?.[1];
+  return message.replace(/<\?xml.*|<Error>.*/s, () => ["Code", "Message"].map(readElement).filter(Boolean).join(": "));
+}
+
+function createLastRunColumn() {
+  const createCell = ({ last_due_at, last_error }) => {
+    if (!last_due_at) return html.td({ class: "text" }, "None yet");
+    const [state, tone] = last_error ? ["failed", "bad"] : ["succeeded", "good"];
+    return html.td(
+      { class: "text long" },
+      html.span({ class: ["state", tone] }, state),
+      ` ${formatInstant(last_due_at)}`,
+      last_error && html.p({}, formatRunError(last_error)),
+    );
+  };
+  return { header: "Last run", getValue: (schedule) => schedule.last_due_at, createCell };
 }
 
 export function createSchedulesPage({ dataset, signal }) {
@@ -24,7 +40,7 @@ export function createSchedulesPage({ dataset, signal }) {
     createTextColumn("Owner", (schedule) => schedule.owner),
     createTextColumn("Every", (schedule) => schedule.definition.every),
     createTextColumn("Next due", (schedule) => schedule.next_due_at, formatInstant),
-    createTextColumn("Last run", describeLastRun),
+    createLastRunColumn(),
     createActionColumn((schedule) =>
       createIconButton("remove", `Delete ${schedule.name}`, () => runAction(() => deleteSchedule(schedule))),
     ),

@@ -1,22 +1,25 @@
-// The page that runs SQL: an editor, the tables and their columns, and the result as a table and a chart.
+// The page that runs SQL: an editor, the tables and their columns, and the result.
 
-import { MAX_SERIES } from "../charts/frame.js";
-import { createLineChart } from "../charts/lines.js";
-import { createNumberColumn, createTable, createTextColumn } from "../charts/table.js";
 import { createNameInput, openPrompt } from "../controls/prompt.js";
-import { createWarning, formatInstant, loadInto } from "../controls/status.js";
+import { createWarning, loadInto } from "../controls/status.js";
 import { copyLink, createButton, createCard, createEmptyState, createPageHeader } from "../controls/widgets.js";
 import { RequestSlot, runSql } from "../lib/api.js";
-import { downloadCsv } from "../lib/csv.js";
 import { html, setChildren } from "../lib/dom.js";
-import { formatCompact, formatCount, formatValue } from "../lib/format.js";
-import { pushRoute, replaceRoute } from "../lib/route.js";
+import { describeVisibility } from "../lib/namespaces.js";
+import { pushRoute } from "../lib/route.js";
 import { formatQueryFunction, quoteName } from "../lib/sql.js";
+import { createSqlEditor, replaceText } from "./sql_editor.js";
+import { createResult, downloadResult } from "./sql_result.js";
 
-const MAX_CHART_ROW_COUNT = 1000;
 const REMEDIES = { timeout: "Filter on timestamp or event_type, or aggregate by user_id first." };
-const COLUMNS_SQL = `SELECT table_schema, table_name, column_name, data_type FROM information_schema.columns
-  WHERE table_schema NOT IN ('pg_catalog', 'information_schema') ORDER BY 1, 2, ordinal_position`;
+const STALE_RESULT_WARNING = "The result is not that of the statement above. Press Run.";
+/** A view that fails has no columns. */
+const COLUMNS_SQL = `SELECT t.table_schema, t.table_name, c.column_name, c.data_type FROM information_schema.tables t
+  LEFT JOIN information_schema.columns c ON c.table_schema = t.table_schema AND c.table_name = t.table_name
+  WHERE t.table_schema NOT IN ('pg_catalog', 'information_schema') ORDER BY 1, 2, c.ordinal_position`;
+
+/** The text that was last typed or run, by dataset, so that leaving the page does not lose it. */
+const drafts = new Map();
 
 function sendStatement(sql, signal) {
   return runSql({ sql }, { signal, remedies: REMEDIES });
@@ -27,120 +30,86 @@ export function formatAnalysisSql(dataset, query) {
   return `SELECT * FROM ${formatQueryFunction("analysis", dataset, query)}`;
 }
 
-function isNumeric({ type }) {
-  return /^(U?Int\d|Float|Decimal)/.test(type);
+function formatFirstStatement(dataset) {
+  return `SELECT event_type, count(*) AS events\nFROM ${quoteName(dataset.name)}\nGROUP BY 1 ORDER BY 2 DESC`;
 }
 
-function formatCell(value) {
-  return Array.isArray(value) || value?.constructor === Object ? JSON.stringify(value) : formatValue(value);
-}
-
-/** Draws the numeric columns over the first, if its values are distinct. */
-function createResultChart({ columns, rows }) {
-  const labels = rows.map(([label]) => formatCell(label));
-  const series = columns
-    .map(
-      (column, index) => index > 0 && isNumeric(column) && { name: column.name, values: rows.map((row) => row[index]) },
-    )
-    .filter(Boolean)
-    .slice(0, MAX_SERIES);
-  const canDraw = rows.length > 1 && rows.length <= MAX_CHART_ROW_COUNT && new Set(labels).size === rows.length;
-  if (!canDraw || series.length === 0) return null;
-  const label = `By ${columns[0].name}`;
-  return createCard(
-    { title: label },
-    createLineChart({ label, labels, series, formatValue: String, formatTick: formatCompact }),
-  );
-}
-
-function createResult(response) {
-  const { command, columns, rows, read } = response;
-  if (columns.length === 0) return createCard({}, createEmptyState(command, "The statement has succeeded."));
-  const createColumn = (column, index) =>
-    isNumeric(column)
-      ? createNumberColumn(column.name, (row) => row[index], { format: String })
-      : createTextColumn(column.name, (row) => row[index], formatCell);
-  const toCsvRow = (row) =>
-    row.map((value, index) => (value === null || isNumeric(columns[index]) ? value : formatCell(value)));
-  const download = () => downloadCsv("result.csv", [columns.map(({ name }) => name), ...rows.map(toCsvRow)]);
-  const header = {
-    title: formatCount(rows.length, "row"),
-    actions: createButton("CSV", download, { icon: "download" }),
-    note: read && `Snapshot ${read.snapshot}, watermark ${formatInstant(read.watermark)}.`,
-  };
-  return [
-    read?.warnings.map(createWarning),
-    createResultChart(response),
-    createCard(header, createTable(columns.map(createColumn), rows)),
-  ];
-}
-
-/** Extends the word before the cursor to the longest prefix that its matches among `names` share. */
-function completeName(editor, names) {
-  const [word] = /\w*$/.exec(editor.value.slice(0, editor.selectionStart).slice(-256));
-  const matches = names.filter((name) => word && name.startsWith(word));
-  let prefix = matches[0] ?? word;
-  while (!matches.every((name) => name.startsWith(prefix))) prefix = prefix.slice(0, -1);
-  editor.setRangeText(prefix.slice(word.length), editor.selectionStart, editor.selectionEnd, "end");
-  return prefix !== word;
+/** Returns the tables and the columns among the `rows` of `COLUMNS_SQL`. A click on a column calls `onInsert(text)`. */
+function createSchemaList(dataset, rows, onInsert) {
+  const qualify = ([schemaName, name]) =>
+    (schemaName === "public" ? "" : `${quoteName(schemaName)}.`) + quoteName(name);
+  const createNameButton = ([, , column, type]) =>
+    html.button({ type: "button", title: type, onclick: () => onInsert(quoteName(column)) }, quoteName(column));
+  return [...Map.groupBy(rows, qualify)].map(([table, columns]) => {
+    const isBroken = columns[0][2] === null;
+    return html.details(
+      { open: table === quoteName(dataset.name) },
+      html.summary({}, table, isBroken && [" ", html.span({ class: "state bad" }, "fails")]),
+      isBroken ? html.small({}, "Select from it to see the error.") : columns.map(createNameButton),
+    );
+  });
 }
 
 export function createSqlPage({ dataset, parameters, signal }) {
-  const [schema, results, slot] = [
+  const [schema, staleNotice, results, slot] = [
     html.aside({ class: "sql-schema" }),
+    html.div({ class: "stack" }),
     html.div({ class: "stack" }),
     new RequestSlot(signal),
   ];
-  const getParameters = () => ({ dataset: dataset.name, sql: editor.value });
-  let names = [];
+  let names = new Set();
+  /** The statement of the result on screen and its `response`, or null. */
+  let lastRun = null;
+  const csvButton = createButton("CSV", () => downloadResult(lastRun.response), { icon: "download" });
+  const editor = createSqlEditor(parameters.sql ?? drafts.get(dataset.name) ?? formatFirstStatement(dataset), {
+    listNames: () => names,
+    onRun: runStatement,
+  });
+  editor.addEventListener("input", () => {
+    drafts.set(dataset.name, editor.value);
+    updateStaleState();
+  });
+  editor.addEventListener("change", () => signal.aborted || addHistoryEntry());
 
-  function handleKey(event) {
-    if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) runStatement();
-    else if (event.key === "Tab" && !event.shiftKey && completeName(editor, names)) event.preventDefault();
+  /** An edit never replaces the entry of an earlier statement, so Back returns to that. */
+  function addHistoryEntry() {
+    pushRoute("sql", { dataset: dataset.name, sql: editor.value });
   }
 
-  const editor = html.textarea(
-    { class: "sql-editor", "aria-label": "SQL", spellcheck: "false", onkeydown: handleKey },
-    parameters.sql ??
-      `SELECT event_type, count(*) AS events\nFROM ${quoteName(dataset.name)}\nGROUP BY 1 ORDER BY 2 DESC`,
-  );
-  editor.addEventListener("change", () => signal.aborted || replaceRoute("sql", getParameters()));
+  function updateStaleState() {
+    const isStale = lastRun !== null && lastRun.sql.trim() !== editor.value.trim();
+    setChildren(staleNotice, isStale && createWarning(STALE_RESULT_WARNING));
+    csvButton.disabled = isStale;
+  }
 
-  function createNameButton(name, title) {
-    const insertName = () => {
-      editor.setRangeText(name, editor.selectionStart, editor.selectionEnd, "end");
-      editor.focus();
-    };
-    return html.button({ type: "button", title, onclick: insertName }, name);
+  function setLastRun(run) {
+    lastRun = run;
+    updateStaleState();
   }
 
   function loadSchema() {
     loadInto(schema, signal, async () => {
       const { rows } = await sendStatement(COLUMNS_SQL, signal);
-      const qualify = ([schemaName, name]) =>
-        (schemaName === "public" ? "" : `${quoteName(schemaName)}.`) + quoteName(name);
-      names = rows.flatMap(([, table, column]) => [table, column]);
-      return [...Map.groupBy(rows, qualify)].map(([table, columns]) =>
-        html.details(
-          { open: table === quoteName(dataset.name) },
-          html.summary({}, table),
-          columns.map(([, , column, type]) => createNameButton(quoteName(column), type)),
-        ),
-      );
+      names = new Set(rows.flatMap(([, table, column]) => [table, column ?? table]));
+      return createSchemaList(dataset, rows, (text) => replaceText(editor, text));
     });
   }
 
   function runStatement() {
     const runSignal = slot.start();
-    pushRoute("sql", getParameters());
+    drafts.set(dataset.name, editor.value);
+    addHistoryEntry();
+    setLastRun(null);
     setChildren(
       results,
       createCard({}, createEmptyState("Running…", createButton("Cancel", cancelStatement, { icon: "stop" }))),
     );
     loadInto(results, runSignal, async () => {
-      const response = await sendStatement(editor.value, runSignal);
+      const sql = editor.value;
+      const response = await sendStatement(sql, runSignal);
       if (response.command.endsWith("VIEW")) loadSchema();
-      return createResult(response);
+      if (response.columns.length > 0) setLastRun({ sql, response });
+      return createResult(response, csvButton);
     });
   }
 
@@ -154,7 +123,7 @@ export function createSqlPage({ dataset, parameters, signal }) {
     const nameInput = createNameInput();
     openPrompt({
       title: "Save as a view",
-      note: "Everybody who can read its datasets can then select from it, in any SQL client.",
+      note: `Any SQL client can then select from it. ${describeVisibility("it")}`,
       nameInput,
       controls: [nameInput],
       knownNames: [],
@@ -164,7 +133,7 @@ export function createSqlPage({ dataset, parameters, signal }) {
   }
 
   const copyPageLink = () => {
-    replaceRoute("sql", getParameters());
+    addHistoryEntry();
     copyLink(location.href);
   };
   const header = createPageHeader(
@@ -179,6 +148,6 @@ export function createSqlPage({ dataset, parameters, signal }) {
   return html.div(
     { class: "sql" },
     schema,
-    html.div({ class: "page" }, header, html.div({ class: "page-body" }, editor, results)),
+    html.div({ class: "page" }, header, html.div({ class: "page-body" }, editor, staleNotice, results)),
   );
 }

@@ -1,6 +1,6 @@
 // Finds a user by id or among the heaviest, and shows their timeline.
 
-import { loadInto } from "../controls/status.js";
+import { describeMissingEvents, loadInto } from "../controls/status.js";
 import { createEmptyState, createPageHeader } from "../controls/widgets.js";
 import { runQuery } from "../lib/api.js";
 import { html } from "../lib/dom.js";
@@ -29,13 +29,12 @@ export function createUsersPage({ dataset, parameters, signal }) {
   );
   const body = html.div({ class: "page-body fixed" });
   loadInto(body, signal, async () => {
-    const { rows, snapshot } = await runQuery(dataset, { type: "users", limit: 50 }, signal);
-    if (rows.length === 0) return createEmptyState("No users", "The dataset has no events yet.");
+    const { rows, stats } = await runQuery(dataset, { type: "users", limit: 50 }, signal);
+    if (rows.length === 0) return createEmptyState("No users", describeMissingEvents(stats));
     const onSelect = (user) => replaceRoute("users", { dataset: dataset.name, user, timezone });
     return createUserBrowser(dataset, rows, {
       heading: "Heaviest users",
       timezone,
-      snapshot,
       signal,
       userId: parameters.user,
       onSelect,

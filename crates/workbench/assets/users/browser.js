@@ -5,7 +5,7 @@ import { html, setChildren } from "../lib/dom.js";
 import { formatCompact } from "../lib/format.js";
 import { createTimeline } from "./timeline.js";
 
-/** `rows` are those of a `users` result in `snapshot`. `userId` is selected first, and need not be among them. */
+/** `rows` are those of a `users` result, and `snapshot` is as for `createTimeline`. `userId` is selected first, and need not be among them. */
 export function createUserBrowser(
   dataset,
   rows,

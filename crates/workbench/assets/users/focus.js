@@ -3,6 +3,7 @@
 import { runSql } from "../lib/api.js";
 import { addPeriods, findPeriod, parseInstant, shiftPeriod } from "../lib/dates.js";
 import { toList } from "../lib/format.js";
+import { getCurrentName } from "../lib/properties.js";
 import { formatQueryFunction, quoteName } from "../lib/sql.js";
 import { isSameEvent } from "./listing.js";
 
@@ -114,7 +115,7 @@ async function findCreditedEvent(report, sample, listing) {
   const prefix = sample.rows ? "touch" : "conversion";
   const touchProperties = toList(query.breakdown);
   const columns = report.groupProperties.map(
-    (name, index) => `${index < touchProperties.length ? "touch" : "conversion"}_${name}`,
+    (name, index) => `${index < touchProperties.length ? "touch" : "conversion"}_${getCurrentName(dataset, name)}`,
   );
   const conditions = [
     "user_id = $1 AND credit > 0",

@@ -83,8 +83,9 @@ function createPager(offset, { rows, total_events, truncated }, [firstCursor, la
 }
 
 /**
- * The timeline reads `snapshot` while the cluster keeps that. With `findFocus(listing)`, it opens at the event that this
- * finds, and highlights it if it is certain to be the one behind the number.
+ * The timeline reads `snapshot`, or else that of its first page, while the cluster keeps that.
+ * With `findFocus(listing)`, it opens at the event that this finds, and highlights it if it is certain to be the one
+ * behind the number.
  */
 export function createTimeline(dataset, userId, { timezone, findFocus, snapshot }, parentSignal) {
   const query = { type: "timeline", user_id: userId, events: {}, timezone, limit: PAGE_SIZE };
@@ -93,7 +94,7 @@ export function createTimeline(dataset, userId, { timezone, findFocus, snapshot 
     html.div({ class: "timeline-page" }),
     html.span({}),
   ];
-  let [focusRow, currentSnapshot] = [undefined, snapshot];
+  let [focusRow, expectedSnapshot, currentSnapshot] = [undefined, snapshot, snapshot];
 
   async function findFocusPage(listing) {
     const match = await findFocus(listing);
@@ -106,7 +107,8 @@ export function createTimeline(dataset, userId, { timezone, findFocus, snapshot 
     const response = await listing.fetchEvents(position);
     const cursors = response.rows.length > 0 && (await listing.createCursors(response.rows, position.offset));
     currentSnapshot = response.snapshot;
-    const warning = createSnapshotWarning(snapshot, response, "these events");
+    expectedSnapshot ??= response.snapshot;
+    const warning = createSnapshotWarning(expectedSnapshot, response, "these events");
     if (!cursors) return [warning, createEmptyState("No events", "Check the user id, the event types and the date.")];
     return [
       warning,
@@ -125,6 +127,7 @@ export function createTimeline(dataset, userId, { timezone, findFocus, snapshot 
 
   const renderFilter = () => setChildren(eventFilter, createEventPicker(form, query.events));
   const form = new Form(dataset, () => {
+    if (snapshot === undefined) [expectedSnapshot, currentSnapshot] = [];
     renderFilter();
     loadPage(findFirstPage);
   });

@@ -1,0 +1,56 @@
+"""An upload has the warnings of the command line, and remedies that its dialog allows."""
+
+from pathlib import Path
+
+import pytest
+from playwright.sync_api import expect
+
+from harness import Workbench
+
+
+def upload_table(workbench: Workbench, dataset: str, path: Path, text: str) -> None:
+    path.write_text(text)
+    workbench.open_page("tables", dataset)
+    workbench.find_button("Upload").click()
+    workbench.select_option("Key", "No key: for SQL")
+    workbench.page.get_by_label("File").set_input_files(path)
+    workbench.save_as(path.stem)
+
+
+@pytest.mark.parametrize(("name", "value"), [("amount", "$1,200.50"), ("word", "tbd")])
+def test_numbers_that_become_text_are_reported(
+    workbench: Workbench, dataset: str, tmp_path: Path, name: str, value: str
+) -> None:
+    upload_table(workbench, dataset, tmp_path / f"{name}.csv", f'campaign,spend\na,12\nb,"{value}"\n')
+    expect(workbench.page.locator(".notice.warning")).to_contain_text(f'"{value}" in row 3 of {name}.csv')
+
+
+def test_the_decimal_point_of_the_dataset_is_reported_and_can_be_overridden(
+    workbench: Workbench, tmp_path: Path
+) -> None:
+    page, path = workbench.page, tmp_path / "spend.csv"
+    workbench.put_item("point", {"parsing": {"decimal_separator": "point"}})
+    upload_table(workbench, "point", path, "campaign;spend\na;1.200\n")
+    expect(page.locator(".notice.warning")).to_contain_text("1.200 is 1.2")
+    expect(page.locator(".notice.warning")).to_contain_text("under “Numbers”")
+    workbench.expect_column(0, ["spend"])
+    workbench.find_button("Upload").click()
+    workbench.select_option("Key", "No key: for SQL")
+    workbench.select_option("Numbers", "Numbers: 1.200,50")
+    page.get_by_label("File").set_input_files(path)
+    workbench.save_as("spend")
+    expect(page.locator("dialog, .notice")).to_have_count(0)
+    assert workbench.download_records("Download spend") == [{"campaign": "a", "spend": "1200"}]
+
+
+def test_ambiguous_dates_are_decided_in_the_dialog_and_no_marker_is_shown(
+    workbench: Workbench, dataset: str, tmp_path: Path
+) -> None:
+    page = workbench.page
+    upload_table(workbench, dataset, tmp_path / "spend.csv", "day,spend\n10/01/2025,7\n")
+    expect(page.get_by_role("alert")).to_contain_text("ambiguous; choose their format under “Dates”")
+    workbench.select_option("Dates", "Dates: day first")
+    workbench.find_button("Save").click()
+    workbench.expect_column(3, ["day, spend"])
+    workbench.expect_column(2, ["\N{EN DASH}"])
+    assert workbench.download_records("Download spend") == [{"day": "2025-01-10", "spend": "7"}]
