@@ -182,7 +182,7 @@ pub struct Settings {
     pub retry_interval: Duration,
     /// How long a segment may lack a copy before it is re-replicated.
     pub segment_repair_delay: Duration,
-    /// How long a load that is prepared on enough replicas waits for the other live ones before it commits.
+    /// The least time that a load which is prepared on enough replicas waits for the other live ones before it commits.
     pub straggler_timeout: Duration,
     /// The staged files of a load are merged once this many are waiting, however small they are. At least 2.
     pub staged_merge_file_count: usize,

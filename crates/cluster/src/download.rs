@@ -18,6 +18,9 @@ use crate::error::ClusterError;
 
 /// The number of chunk requests that one download has in flight.
 const PIPELINE_DEPTH: usize = 4;
+/// Beside queries, the rate of repair is at most this much for each scan thread. The network threads go before scans, and
+/// a core has been measured to receive and write only 100 MB a second (`journal/time-on-48-machines.md`).
+const BUSY_BYTES_PER_THREAD_SECOND: u64 = 25_000_000;
 
 /// Describes pinned files. They stay pinned until they are released or unread for a bulk RPC timeout.
 #[derive(Serialize, Deserialize)]
@@ -151,20 +154,33 @@ impl Drop for Download {
 /// Limits the rate of this node's repair traffic, and lowers it with the query load.
 pub(crate) struct Throttle {
     environment: Environment,
-    bytes_per_second: u64,
+    idle_bytes_per_second: u64,
+    busy_bytes_per_second: u64,
     /// The earliest time at which the rate admits more bytes.
     next_time: Mutex<Instant>,
 }
 
 impl Throttle {
     pub fn new(context: &Context) -> Self {
-        let bytes_per_second = context.settings().repair_bytes_per_second.max(1);
-        Self { environment: context.environment().clone(), bytes_per_second, next_time: Mutex::new(Instant::now()) }
+        let (environment, bytes_per_second) =
+            (context.environment().clone(), context.settings().repair_bytes_per_second);
+        Self::with_rate(environment, bytes_per_second.max(1), context.config.thread_count.max(1))
+    }
+
+    fn with_rate(environment: Environment, bytes_per_second: u64, thread_count: usize) -> Self {
+        Self {
+            environment,
+            idle_bytes_per_second: bytes_per_second,
+            busy_bytes_per_second: bytes_per_second.min(thread_count as u64 * BUSY_BYTES_PER_THREAD_SECOND),
+            next_time: Mutex::new(Instant::now()),
+        }
     }
 
     /// Waits until `next_time`, and advances it by the transfer time of `byte_count`.
     pub async fn wait_for_budget(&self, byte_count: usize) {
-        let bytes_per_second = self.bytes_per_second as f64 * self.environment.get_transfer_share();
+        let share = self.environment.get_transfer_share();
+        let bytes_per_second =
+            share * if share < 1.0 { self.busy_bytes_per_second } else { self.idle_bytes_per_second } as f64;
         let start_time = {
             let mut next_time = self.next_time.lock();
             let start_time = Instant::now().max(*next_time);

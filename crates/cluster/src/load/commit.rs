@@ -27,6 +27,9 @@ use crate::load::FetchError;
 use crate::multicast::{Outcomes, call_storing_nodes};
 use crate::replica::{PollLoad, PreparationSummary};
 
+/// The slowest replicas get as long again as the others have needed, up to this multiple of `straggler_timeout`.
+const MAX_STRAGGLER_FACTOR: u32 = 10;
+
 type Polls = Outcomes<PollLoad>;
 type Copies = Outcomes<CopyRows>;
 
@@ -50,7 +53,7 @@ pub(crate) async fn commit_load<F: Future<Output = Result<()>>>(
     let settings = context.settings();
     context.catalog.propose(SealLoad { load_id }).await?;
     let (mut last_seal_time, mut last_success_time) = (Instant::now(), Instant::now());
-    let (mut sufficient_since, mut needs_counts) = (None, false);
+    let (start_time, mut sufficient_since, mut needs_counts) = (Instant::now(), None, false);
     loop {
         let poll_time = Instant::now();
         let state = context.catalog.get_state();
@@ -70,7 +73,11 @@ pub(crate) async fn commit_load<F: Future<Output = Result<()>>>(
             Ok(readiness) => {
                 last_success_time = Instant::now();
                 sufficient_since = (readiness >= Readiness::Sufficient).then(|| sufficient_since.unwrap_or(poll_time));
-                let has_waited = sufficient_since.is_some_and(|time| time.elapsed() >= settings.straggler_timeout);
+                // The scans of a replica that is not prepared at the commit move to peers that have not cached its users.
+                let (min_wait, max_wait) =
+                    (settings.straggler_timeout, MAX_STRAGGLER_FACTOR * settings.straggler_timeout);
+                let has_waited = sufficient_since
+                    .is_some_and(|time| time.elapsed() >= (time - start_time).clamp(min_wait, max_wait));
                 let is_ready = readiness == Readiness::Complete || has_waited;
                 let has_counts = std::mem::replace(&mut needs_counts, is_ready);
                 if is_ready && !has_counts {

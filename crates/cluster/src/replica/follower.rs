@@ -201,6 +201,7 @@ impl Follower {
         store.run_job(&self.context, apply).await?;
         self.replicas.projection_builder.request_update(store.key());
         self.replicas.notify_change();
+        store.load_commit.notify_waiters();
         // The staged slices can be deleted, and the base swapped, as soon as the load is in the manifest.
         store.flush_request.notify_one();
         Ok(())

@@ -57,7 +57,7 @@ impl Multicast for CompactDataset {
 pub(super) struct Maintenance {
     context: Arc<Context>,
     replicas: Arc<Replicas>,
-    rewriter: Arc<Rewriter>,
+    pub rewriter: Arc<Rewriter>,
     expiry_preparer: Arc<ExpiryPreparer>,
     flushes: Semaphore,
     memory_merges: Semaphore,
@@ -93,6 +93,7 @@ impl Maintenance {
             result = self.merge_in_memory(store) => result,
             result = self.merge_on_disk(store) => result,
             result = self.rewriter.rewrite_when_due(store) => result,
+            result = self.rewriter.publish_prepared_merges(store) => result,
             result = self.expiry_preparer.prepare_expiries(store) => result,
             result = self.scrub_periodically(store) => result,
         };

@@ -144,7 +144,8 @@ impl Replicas {
         context.register(&replicas, event_types::serve_event_types);
         register_relay::<FindEventTypes>(context);
         let directories = Arc::new(Directories::default());
-        let (preparer, maintenance) = (LoadPreparer::start(&replicas, staged.clone()), Maintenance::start(&replicas));
+        let maintenance = Maintenance::start(&replicas);
+        let preparer = LoadPreparer::start(&replicas, staged.clone(), maintenance.rewriter.clone());
         let reporter = DeficitReporter::register(&replicas, directories.clone(), files, staged);
         let supervisor = Supervisor {
             replicas: replicas.clone(),

@@ -17,6 +17,7 @@ use super::Replicas;
 use super::purge::get_deleted_sequence;
 use super::state::{Interruption, OpenStore, Preparation, PreparationSummary, Replica};
 use super::store_queue::StoreQueue;
+use super::swap::Rewriter;
 use crate::context::{Context, wait_for};
 use crate::error::ClusterError;
 use crate::load::{FetchError, Selection, StagedLoads};
@@ -54,16 +55,18 @@ pub(super) struct LoadPreparer {
     context: Arc<Context>,
     replicas: Arc<Replicas>,
     staged: Arc<StagedLoads>,
+    rewriter: Arc<Rewriter>,
     queue: StoreQueue,
 }
 
 impl LoadPreparer {
-    pub fn start(replicas: &Arc<Replicas>, staged: Arc<StagedLoads>) -> Arc<Self> {
+    pub fn start(replicas: &Arc<Replicas>, staged: Arc<StagedLoads>, rewriter: Arc<Rewriter>) -> Arc<Self> {
         let (context, job_limit) = (&replicas.context, replicas.context.config.get_job_limit());
         let preparer = Arc::new(Self {
             context: context.clone(),
             replicas: replicas.clone(),
             staged,
+            rewriter,
             queue: StoreQueue::new(job_limit, job_limit),
         });
         context.register(&preparer, Self::serve_load_poll);
@@ -178,7 +181,12 @@ impl LoadPreparer {
                 store.update_load(&mut prepared_load)?;
                 store.warm_up_load(&prepared_load, &scanned_ranges).map(|()| prepared_load)
             });
-            let outcome = update.await;
+            let outcome = match update.await {
+                Ok(prepared_load) if load.status == LoadStatus::Sealed => {
+                    self.rewriter.prepare_merge(store, prepared_load).await
+                }
+                outcome => outcome,
+            };
             drop(permit);
             return match outcome {
                 Ok(prepared_load) => {

@@ -188,6 +188,7 @@ pub(super) struct OpenStore {
     pub memory_merge_request: Notify,
     pub disk_merge_request: Notify,
     pub swap_request: Notify,
+    pub load_commit: Notify,
     /// Its one permit is taken while the base is being rewritten.
     pub rewrite_permit: Semaphore,
     /// Held while commits are applied. `true` once no more may be.
@@ -212,6 +213,7 @@ impl OpenStore {
             memory_merge_request: Notify::new(),
             disk_merge_request: Notify::new(),
             swap_request: Notify::new(),
+            load_commit: Notify::new(),
             rewrite_permit: Semaphore::new(1),
             is_frozen: sync::Mutex::new(false),
             // A store at sequence 0 may have no manifest yet.

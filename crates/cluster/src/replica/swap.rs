@@ -1,6 +1,6 @@
 //! Decides when a store rewrites its base, to drop replaced and deleted events or to seal old ones.
 //!
-//! The deltas that a load replaces are merged at once, because their masks slow every scan. The swap waits until loads
+//! The deltas that a load replaces are merged before its commit or at once after it, because their masks slow every scan. The swap waits until loads
 //! have paused, so that a night's load and expiry share one rewrite, and then for a random time, so that few stores are
 //! rewritten at once. The replicas of a range take turns, so that two of them always scan at full speed. None of this
 //! affects an answer.
@@ -16,19 +16,21 @@ use tokio::time::Instant;
 use userseq_catalog::{CatalogState, DatasetId, LoadStatus};
 use userseq_model::{HashRange, Result, Sequence};
 use userseq_runtime::{JobPriority, Request};
-use userseq_storage::StorageError;
+use userseq_storage::{PreparedLoad, StorageError};
 
 use super::Replicas;
 use super::purge::{
     get_deleted_sequence, get_purge_delay, is_purge_blocked, is_purge_due, purge_store, reserve_rewrite_space,
 };
 use super::state::{OpenStore, ReplicaKey};
-use crate::context::Context;
+use crate::context::{Context, wait_for};
 
 /// A swap waits for this fraction of the purge delay without a load: three minutes on a node with 360 million events.
 const QUIET_TIME_DIVISOR: u32 = 20;
 /// The replaced deltas of stores that this node does not scan wait for this fraction of it, so that the others go first.
 const UNSCANNED_DELAY_DIVISOR: u32 = 200;
+/// A prepared merge is published this long after its load has become visible, when few scans still read earlier snapshots.
+const PUBLICATION_DELAY: Duration = Duration::from_secs(2);
 /// The swaps of one night begin within half the purge delay, or within this time if that is shorter.
 const MAX_SWAP_SPREAD: Duration = Duration::from_secs(2 * 3600);
 /// A replica stops waiting for its peers after this long, so that one with a hung disk cannot keep deleted events on it.
@@ -128,6 +130,43 @@ impl Rewriter {
     }
 
     /// With a time to live, the next expiry rewrites a base without windows within a day, so a load requests no swap.
+    fn requests_swap(&self, store: &OpenStore) -> bool {
+        let dataset = self.context.catalog.get_state().get_dataset_by_id(store.key().dataset_id).ok().cloned();
+        let has_time_to_live = dataset.is_some_and(|dataset| dataset.expiry.time_to_live.is_some());
+        !has_time_to_live || store.statistics().sealed_layer_count > 0
+    }
+
+    /// Merges the deltas that `load` is going to replace, if scans read `store`. Until the commit that work has no hurry.
+    pub async fn prepare_merge(
+        &self,
+        store: &Arc<OpenStore>,
+        mut load: PreparedLoad,
+    ) -> Result<PreparedLoad, StorageError> {
+        let ReplicaKey { dataset_id, range } = store.key();
+        if self.replicas.warm_up_requests.is_in_share(dataset_id, range) != Some(true)
+            || self.is_blocked(&self.context.catalog.get_state(), store)
+        {
+            return Ok(load);
+        }
+        let Ok(_reservation) = self.context.reserve_disk_space(store.count_disk_bytes()).await else { return Ok(load) };
+        let requests_swap = self.requests_swap(store);
+        let prepare = move |store: &OpenStore| {
+            store.update_load(&mut load)?;
+            store.prepare_merge(&mut load, requests_swap).map(|()| load)
+        };
+        store.run_job_at(&self.context, JobPriority::Low, prepare).await
+    }
+
+    pub async fn publish_prepared_merges(&self, store: &Arc<OpenStore>) -> Result<Infallible, StorageError> {
+        loop {
+            let sequence = wait_for(&store.load_commit, || store.get_prepared_merge_sequence()).await;
+            self.context.catalog.wait_until(|state| state.published.sequence >= sequence).await;
+            tokio::time::sleep(PUBLICATION_DELAY).await;
+            store.run_job(&self.context, |store| store.publish_prepared_merge()).await?;
+            store.flush_request.notify_one();
+        }
+    }
+
     pub async fn merge_replaced_deltas(&self, store: &Arc<OpenStore>) -> Result<(), StorageError> {
         if !self.is_delta_merge_due(store) {
             return Ok(());
@@ -146,9 +185,7 @@ impl Rewriter {
         let Ok(_reservation) = self.context.reserve_disk_space(store.count_disk_bytes()).await else {
             return Ok(());
         };
-        let dataset = self.context.catalog.get_state().get_dataset_by_id(dataset_id).ok().cloned();
-        let has_time_to_live = dataset.is_some_and(|dataset| dataset.expiry.time_to_live.is_some());
-        let requests_swap = !has_time_to_live || store.statistics().sealed_layer_count > 0;
+        let requests_swap = self.requests_swap(store);
         let merge = move |store: &OpenStore| store.merge_replaced_deltas(requests_swap);
         store.run_job_at(&self.context, priority, merge).await?;
         store.flush_request.notify_one();

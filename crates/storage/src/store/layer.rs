@@ -1,13 +1,14 @@
 //! A layer: runs that become visible, are merged and are retired together. Their hash ranges are disjoint, except that
 //! the time slices of a user with many distinct strings may be in several runs, as may the combined rows of a load.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use userseq_model::{DeclaredKey, HashRange, Sequence};
 
 use super::RunFile;
 use super::mask_history::{MaskHistory, VersionedMask};
+use super::prepared_merge::PreparedMerge;
 use super::windows::Window;
 use crate::duplicates::find_copies;
 use crate::mask::Mask;
@@ -76,6 +77,8 @@ pub(super) struct Layer {
     pub narrowed_at: Option<Sequence>,
     /// Whether a running merge has the layer as an input.
     pub is_claimed: bool,
+    /// The merge that a load has prepared from this layer, among others.
+    pub prepared_merge: Weak<PreparedMerge>,
     /// What scans have spent on the smaller layers since this one was built, in users read.
     pub scan_overhead: usize,
     pub runs: Vec<LayerRun>,
@@ -93,6 +96,7 @@ impl Layer {
             window: None,
             narrowed_at: None,
             is_claimed: false,
+            prepared_merge: Weak::new(),
             scan_overhead: 0,
             runs,
             backing_layers: Arc::default(),

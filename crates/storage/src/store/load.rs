@@ -12,6 +12,7 @@ use userseq_model::{
 use super::Store;
 use super::kept_columns::{Change, KeptColumns, LoadInput};
 use super::layer::{Layer, LayerRun};
+use super::prepared_merge::PreparedMerge;
 use super::state::{MissedCommit, State};
 use crate::build::BuildPlan;
 use crate::duplicates::{FileColumns, LateRows, count_overlaps, find_late_repeats, probe_runs};
@@ -39,6 +40,7 @@ pub struct PreparedLoad {
     keyless_rows: Coverage,
     /// The arguments of [`Self::hide_repeats_after`].
     probe: Option<(Sequence, IdentityRules)>,
+    pub(super) prepared_merge: Option<Arc<PreparedMerge>>,
 }
 
 impl PreparedLoad {
@@ -109,14 +111,23 @@ impl PreparedLoad {
 
     /// Returns the rows of the probed `layers` that may be ties of the load's, and that it neither replaces nor deletes.
     fn list_remaining_views<'a>(&self, layers: impl IntoIterator<Item = &'a Layer>) -> Vec<RunView> {
-        let mut views = Vec::new();
-        for mut layer in layers.into_iter().filter(|layer| self.tied_layer_ids.contains(&layer.id)).cloned() {
-            for rows in [&self.replaced_rows, &self.deleted_rows] {
-                layer.hide_rows(Sequence::MAX, rows.get(&layer.id).cloned().unwrap_or_default());
-            }
-            views.extend(layer.iter_latest_views());
+        let layers = layers.into_iter().filter(|layer| self.tied_layer_ids.contains(&layer.id));
+        layers.flat_map(|layer| Vec::from_iter(self.hide_replaced_rows(layer).iter_latest_views())).collect()
+    }
+
+    /// Returns `layer` without the rows that the load replaces or deletes.
+    fn hide_replaced_rows(&self, layer: &Layer) -> Layer {
+        let mut layer = layer.clone();
+        for rows in [&self.replaced_rows, &self.deleted_rows] {
+            layer.hide_rows(Sequence::MAX, rows.get(&layer.id).cloned().unwrap_or_default());
         }
-        views
+        layer
+    }
+
+    /// Returns `layer` as the commit would leave it. It counts as claimed if the load cannot tell.
+    pub(super) fn predict_layer(&self, layer: &Layer) -> Layer {
+        let is_known = self.replaced_rows.contains_key(&layer.id) && !self.kept_columns.keeps_events;
+        Layer { is_claimed: layer.is_claimed || !is_known, ..self.hide_replaced_rows(layer) }
     }
 
     /// Returns the runs that the commit would add now.
@@ -201,6 +212,7 @@ impl Store {
             deleted_rows: BTreeMap::new(),
             keyless_rows: Coverage::default(),
             probe: None,
+            prepared_merge: None,
         };
         load.probe_store(self).map(|_| load)
     }
@@ -314,6 +326,9 @@ fn commit_load(state: &mut State, sequence: Sequence, load: &mut PreparedLoad) {
         masks.zip(deleted_rows).for_each(|(mask, deleted_rows)| mask.extend(deleted_rows));
     }
     state.hide_rows(sequence, std::mem::take(&mut load.replaced_rows), &MissedCommit::Load(views, load.key.clone()));
+    if let Some(merge) = load.prepared_merge.take() {
+        load.prepared_merge = state.committed_merge.replace((sequence, merge)).map(|(_, earlier_merge)| earlier_merge);
+    }
     let combined_rows = std::mem::take(&mut load.kept_columns.combined_rows);
     for (runs, masks) in [(&load.layer.runs, combined_rows), (&load.kept_columns.layer.runs, Vec::new())] {
         let mut layer = Layer::new(state.allocate_layer_id(), vec![sequence], runs.clone());

@@ -11,6 +11,7 @@ use userseq_model::{HashRange, Sequence};
 use super::Store;
 use super::layer::{Layer, LayerRun};
 use super::policy::{MergeChoice, charge_scans, choose_backing_layers, choose_disk_merge, choose_memory_merge};
+use super::prepared_merge::MergeOutput;
 use super::state::State;
 use super::windows::{OutputPlan, filter_recent_layers};
 use crate::build::BuildPlan;
@@ -38,6 +39,8 @@ pub(super) struct Merge<'a> {
     floor: Sequence,
     /// For a purge: the output is built in any case, and is visible from no earlier sequence than this one.
     purge_sequence: Option<Sequence>,
+    /// The outputs that loads had prepared from the inputs. Dropping them unlinks files, which must not happen under the lock.
+    discarded_outputs: Vec<MergeOutput>,
 }
 
 impl Drop for Merge<'_> {
@@ -57,7 +60,9 @@ impl<'a> Merge<'a> {
     /// Claims the current, unclaimed layers that satisfy `is_input`.
     pub fn claim(store: &'a Store, state: &mut State, is_input: impl Fn(&Layer) -> bool) -> Self {
         let output_id = state.allocate_layer_id();
-        let mut merge = Self { store, inputs: Vec::new(), output_id, floor: Sequence::ZERO, purge_sequence: None };
+        let (inputs, discarded_outputs) = (Vec::new(), Vec::new());
+        let mut merge =
+            Self { store, inputs, output_id, floor: Sequence::ZERO, purge_sequence: None, discarded_outputs };
         merge.extend_claim(state, is_input);
         merge
     }
@@ -69,6 +74,8 @@ impl<'a> Merge<'a> {
             let is_new_input = layer.is_current() && !layer.is_claimed && is_input(layer);
             if is_new_input || earlier_inputs.iter().any(|input| input.id == layer.id) {
                 layer.is_claimed = true;
+                let prepared_merge = std::mem::take(&mut layer.prepared_merge).upgrade();
+                self.discarded_outputs.extend(prepared_merge.and_then(|merge| merge.output.lock().take()));
                 self.inputs.push(layer.clone());
             }
         }
@@ -157,11 +164,11 @@ impl<'a> Merge<'a> {
     }
 
     /// Returns the first snapshot that reads an output which keeps no history.
-    fn find_last_change(&self, inputs: &[Layer]) -> Sequence {
+    pub fn find_last_change(&self, inputs: &[Layer]) -> Sequence {
         inputs.iter().map(Layer::last_change).chain(self.purge_sequence).fold(Sequence::ZERO, Sequence::max)
     }
 
-    fn build_output(
+    pub fn build_output(
         &self,
         inputs: &[Layer],
         plan: &OutputPlan,
@@ -221,7 +228,7 @@ impl<'a> Merge<'a> {
     }
 
     /// Swaps the inputs, which the snapshots before `retired_at` still read, for `outputs`.
-    fn publish(&self, mut outputs: Vec<Layer>, retired_at: Sequence) -> Result<()> {
+    pub fn publish(&self, mut outputs: Vec<Layer>, retired_at: Sequence) -> Result<()> {
         let mut state = self.apply_missed_commits(&mut outputs)?;
         let is_input = |layer: &Layer| self.inputs.iter().any(|input| input.id == layer.id);
         let index = state.layers.iter().position(is_input).expect("claimed layers are never removed");

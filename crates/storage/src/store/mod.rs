@@ -20,6 +20,7 @@ mod manifest;
 mod mask_history;
 mod merge;
 mod policy;
+mod prepared_merge;
 mod preview;
 mod rewind;
 mod state;

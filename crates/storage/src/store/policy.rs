@@ -118,8 +118,12 @@ pub(super) fn is_open_swap_due(state: &State) -> bool {
     state.is_swap_requested || exceeds_hidden_share(list_candidates(state, true), count_rows(state.iter_open_layers()))
 }
 
-/// Returns the merge of the largest replaced delta with all smaller layers, if they alone would make a swap due.
+/// Returns the merge of the largest replaced delta with all smaller layers, if they alone would make a swap due and the
+/// load has not prepared it.
 pub(super) fn choose_replaced_deltas(state: &State, _: &StoreOptions) -> Option<MergeChoice> {
+    if state.committed_merge.is_some() {
+        return None;
+    }
     let base_id = state.iter_open_layers().max_by_key(|layer| layer.estimate_visible_rows())?.id;
     let mut layers = list_candidates(state, true);
     layers.retain(|layer| layer.id != base_id);
@@ -156,7 +160,8 @@ pub(super) fn choose_disk_merge(state: &State, options: &StoreOptions) -> Option
     if let Some(layer) = unclaimed_layers.find(|layer| needs_trimming(layer) || layer.has_legacy_runs()) {
         return Some(MergeChoice::new(&[layer], Destination::Disk));
     }
-    let (layers, store_rows) = (list_candidates(state, true), count_recent_rows(state, options));
+    let (mut layers, store_rows) = (list_candidates(state, true), count_recent_rows(state, options));
+    layers.retain(|layer| !layer.is_reserved());
     let floor = state.sequences.floor();
     let has_many_files = |layer: &&&Layer| choose_backing_layers(layer, floor).count() >= MAX_BACKING_LAYER_COUNT;
     if let Some(layer) = layers.iter().find(has_many_files) {

@@ -8,6 +8,7 @@ use userseq_model::{DeclaredKey, DeletionFilter, LiveDuplicates, Sequence, Times
 
 use super::kept_columns::ChangeQueue;
 use super::layer::Layer;
+use super::prepared_merge::PreparedMerge;
 use crate::{Result, RunView, StorageError};
 
 /// The sequences for which a store can produce a snapshot.
@@ -107,6 +108,8 @@ pub(super) struct State {
     pub recent_comparison_count: u64,
     /// One for each prepared load.
     pub change_queues: Vec<Weak<ChangeQueue>>,
+    /// The unpublished merge that the last load has prepared, and the sequence of that load.
+    pub committed_merge: Option<(Sequence, Arc<PreparedMerge>)>,
     /// The number of full compactions that wait for the running merges to end.
     pub waiting_compaction_count: usize,
     pub next_layer_id: u64,

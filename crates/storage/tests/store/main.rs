@@ -19,6 +19,7 @@ mod live_steps;
 mod maintenance;
 mod migrated_ids;
 mod model;
+mod prepared_merges;
 mod property_order;
 mod scan;
 mod slices;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use userseq_model::{DeletionFilter, Event, EventBatch, HashRange, MICROS_PER_DAY, OwnedId, Schema, Sequence};
-use userseq_storage::{ColumnCache, MemoryDisk, Run, Slice, Store, StoreOptions, WindowLayout};
+use userseq_storage::{ColumnCache, Disk, MemoryDisk, PreparedLoad, Run, Slice, Store, StoreOptions, WindowLayout};
 
 use crate::model::DIRECTORY;
 
@@ -210,6 +210,44 @@ fn the_deltas_that_a_load_replaces_are_merged_without_the_base() -> Result<()> {
         assert_eq!((history.store.has_replaced_deltas(), history.store.is_swap_due()), (false, requests_swap));
         assert_eq!(count_rows(&history.maintain()?), i64::from(requests_swap) * 33 * DAY_EVENT_COUNT);
     }
+    Ok(())
+}
+
+/// Returns a base of 30 days, a delta of three, and a load of the first of those whose merge is prepared.
+fn prepare_night() -> Result<(History, PreparedLoad)> {
+    let history = History::create(30)?;
+    history.ingest(&create_days(30..33))?;
+    history.store.flush()?;
+    let mut load = history.store.prepare_load(&Schema::default(), &create_days(30..31))?;
+    history.store.prepare_merge(&mut load, true)?;
+    Ok((history, load))
+}
+
+#[test]
+fn a_prepared_merge_ends_the_masks_of_a_load_without_a_write() -> Result<()> {
+    let (history, load) = prepare_night()?;
+    let store = &history.store;
+    history.ingest(&create_days(33..36))?;
+    store.flush()?;
+    assert!(!store.is_disk_merge_due(), "the delta is reserved");
+    let (written_bytes, sequence) = (store.statistics().written_bytes, store.applied_sequence().next());
+    store.apply_load(sequence, load)?;
+    assert_eq!((store.get_prepared_merge_sequence(), store.has_replaced_deltas()), (Some(sequence), false));
+    assert!(store.publish_prepared_merge()?);
+    assert_eq!(count_rows(&history.list_runs()?), 36 * DAY_EVENT_COUNT);
+    assert_eq!((store.statistics().written_bytes, store.is_swap_due()), (written_bytes, true));
+    Ok(())
+}
+
+#[test]
+fn a_purge_deletes_the_files_of_a_prepared_merge() -> Result<()> {
+    let (history, load) = prepare_night()?;
+    history.delete(DeletionFilter::Users(["1".to_owned()].into()))?;
+    history.maintain()?;
+    let file_count = history.store.statistics().run_count + 2;
+    assert_eq!(history.disk.list(DIRECTORY)?.len(), file_count, "besides the runs, the manifest and the load");
+    history.store.apply_load(history.store.applied_sequence().next(), load)?;
+    assert!(!history.store.publish_prepared_merge()?);
     Ok(())
 }
 
