@@ -13,6 +13,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
+use userseq_catalog::CatalogState;
 use userseq_model::{Principal, Result};
 use userseq_runtime::{NodeId, Peer, Request};
 use xxhash_rust::xxh3::xxh3_64;
@@ -147,6 +148,15 @@ impl Admission {
             usage: Usage::default(),
             cpu_seconds: Arc::default(),
             is_complete: false,
+        }
+    }
+
+    /// Returns the shares of `grant`, or if it has none those of this node's balancer.
+    pub fn get_assignment(&self, grant: &Grant, state: &CatalogState, rotation: usize) -> Arc<Assignment> {
+        match grant.assignment.clone() {
+            Some(assignment) if !assignment.shares.is_empty() => assignment,
+            Some(_) => self.balancer.get_divided_shares(state),
+            None => self.balancer.get_undivided_shares(state, rotation),
         }
     }
 

@@ -4,6 +4,7 @@
 //! and the pages, rounds and slices are sized to fit the memory that the listing has reserved.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::{Stream, StreamExt, stream};
@@ -14,15 +15,15 @@ use tokio::time::{Instant, timeout_at};
 use userseq_catalog::{DatasetId, Sequence};
 use userseq_engine::{Outcome, ScanRequest};
 use userseq_model::query::QueryType;
-use userseq_model::{Error, ErrorCode, EventBatch, HashRange, Principal, Query, QueryResult, Result};
+use userseq_model::{Error, ErrorCode, EventBatch, HashRange, Principal, Query, QueryResult, Result, intersect_ranges};
 
 use super::admission::Grant;
 use super::costs::QueryProfile;
+use super::executor::Executor;
 use super::plan::Share;
 use super::protocol::{Round, Work};
 use super::scan_slots::Priority;
-use super::{Coordinator, describe_timeout};
-use crate::error::ClusterError;
+use super::{Coordinator, RESTART_DELAYS, describe_timeout};
 use crate::pins::PinGuard;
 use crate::tables::encode_users;
 
@@ -41,6 +42,7 @@ const GROWTH_FACTOR: usize = 4;
 /// The most memory of the batches of one round, and of those of one slice.
 const MAX_ROUND_BYTES: usize = 256 << 20;
 const MAX_SLICE_BYTES: usize = 64 << 20;
+const REFUSAL_DELAY: Duration = Duration::from_millis(500);
 
 /// The selected users of a part of the hash space.
 pub(crate) struct UserPage {
@@ -71,14 +73,22 @@ struct TimeoutField {
 }
 
 /// Runs one step of a listing until `deadline`. Without one, each step has the default timeout of `query`, since a
-/// listing of billions of users takes longer as a whole.
-async fn run_with_timeout<T>(
+/// listing of billions of users takes longer as a whole. A step that is refused is repeated meanwhile, since one of
+/// hundreds would otherwise discard the work of all others.
+async fn run_with_timeout<T, F: Future<Output = Result<T>>>(
     query: &Query,
     deadline: Option<Instant>,
-    step: impl Future<Output = Result<T>>,
+    run_step: impl Fn() -> F,
 ) -> Result<T> {
-    let outcome = timeout_at(deadline.unwrap_or_else(|| Instant::now() + query.timeout), step).await;
-    outcome.map_err(|_| describe_timeout(query, "the listing of its users did not finish"))?
+    let deadline = deadline.unwrap_or_else(|| Instant::now() + query.timeout);
+    loop {
+        let outcome = timeout_at(deadline, run_step()).await;
+        match outcome.map_err(|_| describe_timeout(query, "the listing of its users did not finish"))? {
+            Err(error) if error.code == ErrorCode::Overloaded && Instant::now() + 2 * REFUSAL_DELAY < deadline => {}
+            outcome => return outcome,
+        }
+        tokio::time::sleep(REFUSAL_DELAY).await;
+    }
 }
 
 impl Coordinator {
@@ -101,7 +111,7 @@ impl Coordinator {
         let has_timeout = serde_json::from_str::<TimeoutField>(query_json).is_ok_and(|field| field.timeout.is_some());
         let deadline = has_timeout.then(|| start + query.timeout);
         let count_json = format!(r#"{{"type": "count", "snapshot": {sequence}, "timeout": "1h"}}"#);
-        let count = run_with_timeout(query, deadline, self.query(principal, dataset, &count_json)).await?;
+        let count = run_with_timeout(query, deadline, || self.query(principal, dataset, &count_json)).await?;
         let QueryResult::Count { rows, .. } = &count.result else { unreachable!("the query is a count") };
         let request = Arc::new(ScanRequest::clone(&pinned.first_request).with_all_users());
         let mut listing = UserListing {
@@ -128,7 +138,7 @@ impl UserListing {
     /// Chooses the sizes for a dataset of `user_count` users, and waits for their memory.
     async fn divide_users(&mut self, user_count: u64) -> Result<()> {
         self.page_count = user_count.div_ceil(ESTIMATE_USER_COUNT);
-        let total_bytes = self.read_round(std::iter::once(0)).await?[0].byte_count * self.page_count as usize;
+        let total_bytes = self.read_round(vec![0]).await?[0].byte_count * self.page_count as usize;
         let budget = &self.coordinator.audience_budget;
         // Half is for the batches of a round, and half for the building of a slice.
         let round_bytes = (budget.get_max_reservation_bytes() / 2).min(MAX_ROUND_BYTES);
@@ -150,22 +160,27 @@ impl UserListing {
         let round_count = self.page_count.div_ceil(self.max_concurrent_page_count as u64);
         // The pages of a round lie far apart, and so on different nodes.
         stream::iter(0..round_count)
-            .then(move |round| self.read_round((round..self.page_count).step_by(round_count as usize)))
+            .then(move |round| self.read_round((round..self.page_count).step_by(round_count as usize).collect()))
     }
 
     /// Waits for admission like a query, and reads `pages` at once.
-    async fn read_round(&self, pages: impl Iterator<Item = u64> + Send) -> Result<Vec<UserPage>> {
-        let profile = QueryProfile::new(self.dataset_id, "audience", "", 0);
-        let permit = self.coordinator.executor.admission.create_permit(&self.principal, profile, None, false);
-        let pages = permit.run_when_admitted(move |grant| async move {
-            try_join_all(pages.map(|page| self.read_page(page, &grant))).await
-        });
-        run_with_timeout(self.request.query(), self.deadline, pages).await
+    async fn read_round(&self, pages: Vec<u64>) -> Result<Vec<UserPage>> {
+        let (profile, pages) = (QueryProfile::new(self.dataset_id, "audience", "", 0), &pages);
+        let Executor { admission, tree, .. } = &*self.coordinator.executor;
+        let read_pages = || {
+            let needs_shares = tree.planner.divides_partitions(self.dataset_id);
+            let permit = admission.create_permit(&self.principal, profile, None, needs_shares);
+            permit.run_when_admitted(move |grant| async move {
+                try_join_all(Vec::from_iter(pages.iter().map(|page| self.read_page(*page, &grant)))).await
+            })
+        };
+        run_with_timeout(self.request.query(), self.deadline, read_pages).await
     }
 
-    /// Reads a page with the current types of the properties, and again if they widen meanwhile.
+    /// Reads a page with the current types of the properties, and again if they widen or its ranges move meanwhile.
     async fn read_page(&self, page: u64, grant: &Grant) -> Result<UserPage> {
         let (coordinator, mut request) = (&self.coordinator, self.request.clone());
+        let mut restart_delays = RESTART_DELAYS.into_iter();
         loop {
             if let Some(dataset) = coordinator.find_widened_dataset(self.dataset_id, &request)? {
                 let query_id = coordinator.generate_query_id();
@@ -175,7 +190,9 @@ impl UserListing {
             match self.scan_page(page, grant, request.clone()).await {
                 Err(error) if error.code == ErrorCode::PartitionUnavailable => {
                     let _ = coordinator.context.refresh_state().await;
-                    coordinator.find_widened_dataset(self.dataset_id, &request)?.ok_or(error)?;
+                    if coordinator.find_widened_dataset(self.dataset_id, &request)?.is_none() {
+                        tokio::time::sleep(restart_delays.next().ok_or(error)?).await;
+                    }
                 }
                 outcome => return outcome,
             }
@@ -186,14 +203,12 @@ impl UserListing {
         let (context, range) =
             (&self.coordinator.context, HashRange::FULL.get_part(page.into(), self.page_count.into()));
         let state = context.catalog.get_state();
-        let shares = state.placement.find_partitions(range).iter().map(|partition| {
-            let replicas = Vec::from_iter(partition.replicas.iter().filter(|node_id| state.is_up(**node_id)));
-            let replica = replicas.get(page as usize % replicas.len().max(1));
-            let node_id =
-                **replica.ok_or_else(|| ClusterError::TooFewNodes(format!("hash range {range} has no replica")))?;
-            let ranges = Vec::from_iter(partition.range.intersect(range));
-            Ok(Share::new(node_id, ranges))
-        });
+        let Executor { admission, tree, .. } = &*self.coordinator.executor;
+        // The nodes that scan these users for queries have cached them.
+        let assignment = admission.get_assignment(grant, &state, page as usize);
+        let shares = assignment.list_current_shares(&state).into_iter();
+        let shares = shares.map(|share| Share::new(share.node_id, intersect_ranges(&share.ranges, &[range])));
+        let shares = Vec::from_iter(shares.filter(|share| !share.ranges.is_empty()));
         let round = Round {
             dataset_id: self.dataset_id,
             sequence: self.sequence,
@@ -206,8 +221,7 @@ impl UserListing {
             is_divided: false,
             depth: 0,
         };
-        let shares = shares.collect::<Result<Vec<_>>>()?;
-        let (partial, cost) = self.coordinator.executor.tree.gather_range(&round, &shares, range).await?;
+        let (partial, cost) = tree.gather_range(&round, &shares, range).await?;
         grant.record_cost(&cost);
         // The rows are charged to the memory of queries until they are encoded.
         let encode_page = move || match request.finish(partial, 0)? {

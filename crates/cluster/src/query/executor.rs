@@ -213,11 +213,7 @@ impl Executor {
             is_divided: grant.assignment.is_some(),
             depth: 0,
         };
-        let assignment = match grant.assignment.clone() {
-            Some(assignment) if !assignment.shares.is_empty() => assignment,
-            Some(_) => self.admission.balancer.get_divided_shares(&state),
-            None => self.admission.balancer.get_undivided_shares(&state, round.rotation),
-        };
+        let assignment = self.admission.get_assignment(grant, &state, round.rotation);
         (round, assignment.list_current_shares(&state), rotation_counter)
     }
 

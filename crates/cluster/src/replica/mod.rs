@@ -31,6 +31,7 @@ mod state;
 mod store_queue;
 mod supervisor;
 mod swap;
+mod used_columns;
 mod usual_share;
 mod warm_up;
 

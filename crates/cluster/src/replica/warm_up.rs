@@ -1,8 +1,6 @@
-//! Keeps the columns that queries read in the cache: for this node's share, and then for the users that it is ever less
+//! Keeps the [columns that queries read](super::used_columns) in the cache: for this node's share, and then for the users that it is ever less
 //! likely to scan, while there is room. A takeover or a change of shares thus finds them there. A scan that reads from disk would block a scan
 //! thread, and with it every query.
-//!
-//! The ids of those columns are stored, so that a node which restarts reads them before the first query asks.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,17 +11,17 @@ use tokio::sync::{Notify, SetOnce};
 use tokio::time::Instant;
 use userseq_catalog::DatasetId;
 use userseq_engine::BuildPriority;
-use userseq_model::{HashRange, MICROS_PER_DAY, coalesce_ranges, intersect_ranges, subtract_ranges};
-use userseq_runtime::{JobPriority, frame};
+use userseq_model::{HashRange, coalesce_ranges, intersect_ranges, subtract_ranges};
+use userseq_runtime::JobPriority;
 use userseq_storage::{ColumnId, StorageError, WarmUpBudget};
 
 use super::Replicas;
 use super::state::OpenStore;
+use super::used_columns::UsedColumns;
 use super::usual_share::UsualShare;
-use crate::context::{Context, wait_for};
+use crate::context::wait_for;
 use crate::query::{add_margins, predict_share};
 
-const PATH: &str = "used-columns";
 /// After the share, its [margins](add_margins) grow to these fractions of each segment. A node has two thirds of its
 /// users outside its share, so each eighth adds about a quarter of a share.
 const MARGINS: [f64; 5] = [0.125, 0.25, 0.375, 0.5, 1.0];
@@ -51,11 +49,6 @@ const MAX_DISPLACED_DIVISOR: usize = 64;
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(15);
 /// A store with more open layers has yet to repeat the merges that it had made in memory before the restart.
 const MAX_MERGED_LAYER_COUNT: usize = 16;
-/// A column is warmed up for this many days after a scan has read it.
-const RETENTION_DAY_COUNT: i64 = 7;
-
-/// The last day, counted from the Unix epoch, on which each column was known to be in use.
-type UsedColumns = BTreeMap<(DatasetId, ColumnId), i64>;
 
 #[derive(Default)]
 struct Request {
@@ -151,8 +144,7 @@ impl Target {
     }
 
     fn list_columns(&self, used_columns: &UsedColumns) -> BTreeSet<ColumnId> {
-        let keys = used_columns.keys().filter(|(dataset_id, _)| *dataset_id == self.dataset_id);
-        let columns = BTreeSet::from_iter(keys.map(|(_, column)| *column));
+        let columns = used_columns.list_columns(self.dataset_id);
         // Until the first query, the load has chosen the columns.
         if columns.is_empty() {
             self.stores.iter().flat_map(|store| store.list_cached_columns()).collect()
@@ -165,16 +157,16 @@ impl Target {
 pub(super) async fn warm_up_datasets(replicas: Arc<Replicas>) {
     let (environment, cache) = (replicas.context.environment(), &replicas.context.settings().store.column_cache);
     let context = replicas.context.clone();
-    let read_used_columns = move || frame::decode::<UsedColumns>(&context.disk.read(PATH).ok()?).ok();
-    let mut used_columns = environment.run_blocking(read_used_columns).await.unwrap_or_default();
-    if used_columns.is_empty() {
+    let mut used_columns = environment.run_blocking(move || UsedColumns::read(&context)).await;
+    let dataset_ids = used_columns.list_datasets();
+    if dataset_ids.is_empty() {
         _ = replicas.warm_up_requests.first_pass_completion.set(());
     }
     wait_for(&replicas.changes, || replicas.is_started().then_some(())).await;
-    if !used_columns.is_empty() {
+    if !dataset_ids.is_empty() {
         _ = tokio::time::timeout(RECOVERY_TIMEOUT, wait_until_recovered(&replicas)).await;
     }
-    used_columns.keys().for_each(|(dataset_id, _)| replicas.warm_up_requests.add_dataset(*dataset_id));
+    dataset_ids.into_iter().for_each(|dataset_id| replicas.warm_up_requests.add_dataset(dataset_id));
     let (mut shortages, mut full_pass_time) = (Vec::new(), None::<Instant>);
     let (mut displaced_bytes, mut pressure_time) = (0, None::<Instant>);
     for pass_number in 1.. {
@@ -195,7 +187,11 @@ pub(super) async fn warm_up_datasets(replicas: Arc<Replicas>) {
             full_pass_time = if is_full { Some(Instant::now()) } else { full_pass_time };
             let max_cache_bytes = capacity_bytes - capacity_bytes / FREE_CACHE_DIVISOR;
             let run_pass = move || {
-                update_used_columns(&owner.context, &targets, &mut used_columns);
+                for Target { dataset_id, stores, .. } in &targets {
+                    let list_columns = |time| stores.iter().flat_map(|store| store.list_used_columns(time)).collect();
+                    used_columns.count_uses(&owner.context, *dataset_id, list_columns);
+                }
+                used_columns.store(&owner.context);
                 let pass = Pass { number: pass_number, is_full, has_pressure, max_cache_bytes };
                 // A scan or the scrub that meets the same damage has it repaired.
                 if let Err(error) = pass.run(&owner, &targets, &used_columns) {
@@ -248,24 +244,6 @@ fn list_targets(replicas: &Replicas) -> Vec<Target> {
         }
     };
     replicas.warm_up_requests.begin_pass().into_iter().map(create_target).collect()
-}
-
-/// Adds the columns that scans of `targets` have read, drops the old ones, and stores the result. Blocks.
-fn update_used_columns(context: &Context, targets: &[Target], used_columns: &mut UsedColumns) {
-    let (today, state) = (context.environment().get_wall_time() / MICROS_PER_DAY, context.catalog.get_state());
-    let previous_columns = used_columns.clone();
-    for Target { dataset_id, stores, .. } in targets {
-        let columns = stores.iter().flat_map(|store| store.list_used_columns());
-        used_columns.extend(columns.map(|column| ((*dataset_id, column), today)));
-    }
-    used_columns.retain(|(dataset_id, _), day| {
-        today - *day <= RETENTION_DAY_COUNT && state.get_dataset_by_id(*dataset_id).is_ok()
-    });
-    if *used_columns != previous_columns
-        && let Err(error) = context.disk.write_atomic(PATH, &frame::encode(used_columns))
-    {
-        tracing::warn!("{PATH} was not written: {error}");
-    }
 }
 
 struct Pass {

@@ -453,3 +453,29 @@ async fn a_query_does_not_join_an_equal_one_that_waits_for_the_limit_of_another_
     drop((suspended, queued));
     cluster.shut_down().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_audience_outlasts_the_refusal_of_a_step() {
+    let cluster = start_cluster(3).await;
+    let node = (0..3).map(|index| cluster.node(index)).max_by_key(|node| node.catalog().node_id()).unwrap().clone();
+    let members = vec!["robot".to_owned()];
+    let group = Group { members, weight: 1, max_running_queries: Some(1), max_queued_queries: Some(0) };
+    node.catalog().propose(ChangeGroup { name: "robots".to_owned(), group: Some(group) }).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let robot = Principal { name: "robot".to_owned(), ..Principal::for_node() };
+    let [paths_json, count_json] = [PATHS, COUNT].map(|fields| format!("{{{fields}}}"));
+    let save_audience = |name| {
+        let options = userseq_cluster::CommitOptions::new(userseq_model::ConflictPolicy::Fail);
+        node.save_audience(&robot, DATASET, TableDefinition::for_audience(name), r#"{"type": "users"}"#, options)
+    };
+    let expected_count = save_audience("idle").await.unwrap().event_count;
+    // It keeps the group's only slot until its ticket expires.
+    let mut suspended = Box::pin(node.query_as(&robot, DATASET, &paths_json));
+    assert!(futures::poll!(&mut suspended).is_pending());
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    assert_eq!(node.query_as(&robot, DATASET, &count_json).await.unwrap_err().code, ErrorCode::Overloaded);
+
+    assert_eq!(save_audience("busy").await.unwrap().event_count, expected_count);
+    drop(suspended);
+    cluster.shut_down().await;
+}

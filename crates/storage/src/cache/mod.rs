@@ -144,6 +144,11 @@ impl ColumnCache {
         has_room
     }
 
+    /// Returns the time of the cache's clock, which advances with each use.
+    pub fn get_time(&self) -> u64 {
+        self.read_clock().now
+    }
+
     /// Returns the time from which a use keeps an entry from being stale.
     pub(crate) fn get_stale_time(&self) -> u64 {
         self.read_clock().get_stale_time()

@@ -74,9 +74,9 @@ impl CacheProfile {
 }
 
 impl Store {
-    /// Returns the cached columns that a scan has read.
-    pub fn list_used_columns(&self) -> BTreeSet<ColumnId> {
-        CacheProfile::new(self, 1).columns
+    /// Returns the cached columns that a scan has read at `min_use_time` of the cache's clock or later, which must not be 0.
+    pub fn list_used_columns(&self, min_use_time: u64) -> BTreeSet<ColumnId> {
+        CacheProfile::new(self, min_use_time).columns
     }
 
     /// Returns the columns that are cached for some users.

@@ -57,7 +57,7 @@ fn a_load_and_a_new_base_are_cached_where_the_store_was() -> Result<()> {
     assert!(scan_range(&store, &cache, last_hashes)? > 0);
     for (max_cache_bytes, is_complete) in [(cache.get_statistics().byte_count, false), (usize::MAX, true)] {
         let budget = WarmUpBudget { priority: 0, max_cache_bytes };
-        assert_eq!(store.warm_up_ranges(&[HashRange::FULL], &store.list_used_columns(), budget)?, is_complete);
+        assert_eq!(store.warm_up_ranges(&[HashRange::FULL], &store.list_used_columns(1), budget)?, is_complete);
     }
     assert_eq!(scan_range(&store, &cache, HashRange::FULL)?, 0);
     Ok(())
