@@ -167,13 +167,24 @@ pub(crate) fn get_affinity_rank(caller: NodeId, node_id: NodeId) -> u64 {
     xxh3_64_with_seed(&node_id.0.to_le_bytes(), caller.0)
 }
 
+/// Prefers the caller's zone, whose nodes reach the same zones as the caller, and then the `targets` themselves.
+fn choose_relay(context: &Context, targets: impl Iterator<Item = NodeId>) -> Option<NodeId> {
+    let (state, own_id) = (context.catalog.get_state(), context.node_id());
+    let is_neighbor =
+        |node_id: &NodeId| state.members.get(node_id).is_some_and(|member| member.zone == context.config.catalog.zone);
+    let choose_among = |node_ids: Vec<NodeId>| {
+        let candidates = node_ids.into_iter().filter(|node_id| !context.is_suspected(*node_id));
+        candidates.min_by_key(|node_id| get_affinity_rank(own_id, *node_id))
+    };
+    let (near_targets, far_targets) = targets.partition(is_neighbor);
+    let neighbors = state.members.keys().copied().filter(|id| *id != own_id && is_neighbor(id) && state.is_up(*id));
+    choose_among(near_targets).or_else(|| choose_among(neighbors.collect())).or_else(|| choose_among(far_targets))
+}
+
 /// Each caller keeps to one relay, whose connection stays warm, and does the relay's work itself if that one fails.
 async fn call_subtree<R: Multicast>(context: &Context, targets: &[(NodeId, Arc<R>)]) -> Outcomes<R> {
-    let (own_id, settings) = (context.node_id(), context.settings());
-    let candidates = targets.iter().map(|(node_id, _)| *node_id).filter(|node_id| !context.is_suspected(*node_id));
-    if let Some(relay_id) =
-        candidates.min_by_key(|node_id| get_affinity_rank(own_id, *node_id)).filter(|node_id| *node_id != own_id)
-    {
+    let (relay_id, settings) = (choose_relay(context, targets.iter().map(|(node_id, _)| *node_id)), context.settings());
+    if let Some(relay_id) = relay_id.filter(|node_id| *node_id != context.node_id()) {
         let runs = targets.chunk_by(|left, right| Arc::ptr_eq(&left.1, &right.1));
         let request = Relay(runs.map(|run| (run[0].1.clone(), run.iter().map(|target| target.0).collect())).collect());
         let level_count = targets.len().ilog(settings.fan_out).max(1);

@@ -4,8 +4,8 @@
 //! fails may only be overloaded, as many are after an election, or the prober may be. So it gets a last, long probe,
 //! unless its whole zone is silent while another answers. One that refuses connections fails that at once.
 //!
-//! A node that answers also fails if no parent accepts its reports, since the cluster would wait for them forever. That
-//! counts only while the leader is known to be reachable, or an unreachable one would evict the healthy nodes.
+//! A node that answers also fails if no parent accepts its reports, since the cluster would wait for them forever, or
+//! if it can call only its own zone, whose nodes then accept each other's. That counts only while the leader is known to be reachable, or an unreachable one would evict the healthy nodes.
 //!
 //! A wrong verdict costs time only: the node registers again when it sees it.
 
@@ -68,8 +68,24 @@ pub(crate) fn register_services(context: &Arc<Context>) {
     });
     context.serve(|context, CheckLiveness { is_leader_reachable }| async move {
         let is_delivering = context.tree.reports.is_delivering(context.config.failure_timeout * REPORT_TIMEOUT_FACTOR);
-        context.out_of_service_reason.get().is_none() && (is_delivering || !is_leader_reachable)
+        context.out_of_service_reason.get().is_none()
+            && (!is_leader_reachable || (is_delivering && can_leave_zone(&context).await))
     });
+}
+
+/// Returns whether the leader is in this node's zone, or a voter of another zone answers this node.
+async fn can_leave_zone(context: &Context) -> bool {
+    let state = context.feed.get_state();
+    let is_remote = |node_id| state.members.get(&node_id).is_some_and(|member| member.zone != context.config.zone);
+    if !state.leader.is_some_and(is_remote) {
+        return true;
+    }
+    let check = &CheckLiveness { is_leader_reachable: false };
+    let calls = FuturesUnordered::new();
+    for peer in state.voters.iter_peers().filter(|peer| is_remote(peer.id)) {
+        calls.push(context.rpc.call(peer, check, context.config.failure_timeout * LAST_PROBE_TIMEOUT_FACTOR));
+    }
+    calls.any(|outcome| std::future::ready(outcome.is_ok())).await
 }
 
 impl Leader<'_> {
