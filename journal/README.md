@@ -9,6 +9,7 @@ Entries describe the code as it was when they were written. [ARCHITECTURE.md](..
 - [Storage layout: columns per event type](storage-layout.md)
 - [Time windows for long histories](time-windows.md)
 - [The merges of a night](night-merges.md)
+- [Merging before the commit of a load](prepared-merge.md)
 - [Storing generated event ids](generated-event-ids.md)
 - [Format 3: encodings and indexes for wide logs](wide-format.md)
 - [A cache of verified columns in place of memory maps](column-cache.md)
@@ -112,6 +113,7 @@ Entries describe the code as it was when they were written. [ARCHITECTURE.md](..
 - [Shares that stay in memory](stable-shares.md)
 - [Relieving slow machines within seconds](straggler-relief.md)
 - [Where the time goes: the new balancing on 48 machines](time-on-48-machines.md)
+- [Where the time goes: 0.6.0 on 300 machines](full-size-0.6.0.md)
 - [The baseline commit](baseline.md)
 - [Checking a benchmark's answers](benchmark-checks.md)
 - [Comparing with ClickHouse on other shapes](shape-comparison.md), and [its measurements](shape-measurements.md)
