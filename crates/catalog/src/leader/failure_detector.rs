@@ -5,7 +5,8 @@
 //! unless its whole zone is silent while another answers. One that refuses connections fails that at once.
 //!
 //! A node that answers also fails if no parent accepts its reports, since the cluster would wait for them forever, or
-//! if it can call only its own zone, whose nodes then accept each other's. That counts only while the leader is known to be reachable, or an unreachable one would evict the healthy nodes.
+//! if it can call only its own zone, whose nodes then accept each other's. That counts only while the leader is known to
+//! be reachable, or an unreachable one would evict the healthy nodes.
 //!
 //! A wrong verdict costs time only: the node registers again when it sees it.
 

@@ -1,9 +1,9 @@
 //! Decides when a store rewrites its base, to drop replaced and deleted events or to seal old ones.
 //!
-//! The deltas that a load replaces are merged before its commit or at once after it, because their masks slow every scan. The swap waits until loads
-//! have paused, so that a night's load and expiry share one rewrite, and then for a random time, so that few stores are
-//! rewritten at once. The replicas of a range take turns, so that two of them always scan at full speed. None of this
-//! affects an answer.
+//! The deltas that a load replaces are merged before its commit or right after it, because their masks slow every scan.
+//! The swap waits until loads have paused, so that a night's load and expiry share one rewrite, and then for a random
+//! time, so that few stores are rewritten at once. The replicas of a range take turns, so that two of them always scan at
+//! full speed. None of this affects an answer.
 
 use std::convert::Infallible;
 use std::sync::Arc;
