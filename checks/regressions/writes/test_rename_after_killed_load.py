@@ -6,10 +6,8 @@ import pytest
 
 from support.harness import wait_until
 
-OPEN_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="the load of a killed command stays open for an hour")
 
-
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=OPEN_BUG), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_rename_follows_end_of_load_command(cluster, has_trigger):
     """Steps: end a load that waits for its input, and rename a property. The trigger is that SIGKILL ends it."""
     cluster.run_checked_command("dataset", "put", "ads", "campaign=string")

@@ -234,10 +234,6 @@ def test_unsafe_renames_and_reused_names_are_refused(cluster):
     rename_property(cluster, "promotion", "utm.campaign")
     assert "clash" in run_failing(cluster, "table", "put", "ads", "utm", table_path, "--key", "user_id")
 
-    load_id = cluster.request("POST", f"{PATH}/loads", {})[1]["load_id"]
-    assert "is open" in refuse_rename("cost", "price")
-    assert cluster.request("DELETE", f"{PATH}/loads/{load_id}")[0] == 200
-
     cluster.run_checked_command("sql", "CREATE VIEW spending AS SELECT sum(cost) AS total FROM ads")
     assert 'view "spending"' in refuse_rename("cost", "price")
     rename_property(cluster, "cost", "price", "--ignore-views")
@@ -245,6 +241,23 @@ def test_unsafe_renames_and_reused_names_are_refused(cluster):
     cluster.run_checked_command("sql", "CREATE OR REPLACE VIEW spending AS SELECT sum(price) AS total FROM ads")
     assert run_sql(cluster, "SELECT * FROM spending")[1:] == [[7]]
     cluster.run_checked_command("sql", "DROP VIEW spending")
+
+
+@pytest.mark.parametrize("new_name", ["price", "Price", "amount"])
+def test_rename_beside_open_load_fails_only_load_that_adds_that_name(cluster, new_name):
+    cluster.run_checked_command("dataset", "put", "ads", "cost=integer")
+    path = cluster.write_file("part.csv", f"{KEYS},cost,price\nana,2026-11-01,click,1,20\n")
+    load_options = ["--load", "night"]
+    request = {"dataset": {"properties": {"price": "integer"}}}
+    assert cluster.request("POST", f"{PATH}/loads", request, {"Idempotency-Key": "night"})[0] == 200
+    cluster.run_checked_command("load-add", "ads", path, "--part", "0", *load_options)
+    rename_property(cluster, "cost", new_name)
+    result = cluster.run_command("load-commit", "ads", "--parts", "1", *load_options)
+    is_clash = new_name != "amount"
+    assert ("another write has changed the schema" in result.stderr, result.returncode != 0) == (is_clash, is_clash), (
+        result
+    )
+    assert run_sql(cluster, f'SELECT "{new_name}" FROM ads')[1:] == ([] if is_clash else [[1]])
 
 
 def test_rename_that_races_a_new_column_of_that_name_leaves_one_meaning():

@@ -19,6 +19,10 @@ pub struct RenameProperty {
     pub to: String,
     /// Whether views may mention `from`, which is no column of SQL afterwards.
     pub ignores_views: bool,
+    /// Whether a load may be uncommitted. One that adds a property or an alias named `to` then fails, as after any other
+    /// change of the schema. `false` only in a Raft log of release 0.5.0.
+    #[serde(default)]
+    pub ignores_loads: bool,
 }
 
 impl Proposal for RenameProperty {
@@ -32,8 +36,7 @@ impl Proposal for RenameProperty {
             return Ok(previous.clone());
         }
         state.check_table_prefixes(&dataset, |_| true)?;
-        // A load may be about to add a property or an alias of that name.
-        let mut loads = state.loads.values().filter(|load| load.dataset_id == dataset.id);
+        let mut loads = state.loads.values().filter(|load| !self.ignores_loads && load.dataset_id == dataset.id);
         if let Some(load) = loads.find(|load| !matches!(load.status, LoadStatus::Committed(_))) {
             let message = format!("load {} of dataset {:?} is open; commit or abort it first", load.id, dataset.name);
             return Err(Error::new(ErrorCode::Conflict, message).into());

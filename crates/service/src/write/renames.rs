@@ -19,7 +19,8 @@ impl WriteService {
         authorize_dataset(principal, Role::Admin, name)?;
         let (key, RenameRequest { from, to, ignore_views }) = (key.bind(&request), request);
         let dataset = self.node.resolve_request_target(name, key).await?;
-        let command = RenameProperty { dataset_id: dataset.id, from, to, ignores_views: ignore_views };
+        let command =
+            RenameProperty { dataset_id: dataset.id, from, to, ignores_views: ignore_views, ignores_loads: true };
         let dataset = self.node.change_dataset_once(name, key, RequestedChange::RenameProperty(command)).await?;
         Ok(describe_dataset(&self.node, principal, &dataset))
     }
