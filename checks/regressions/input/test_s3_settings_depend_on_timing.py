@@ -10,12 +10,7 @@ from support.s3_server import BUCKET_URL, S3Server
 HEADER = "user_id,timestamp,event_type,event_id\n"
 
 
-OPEN_BUG = pytest.mark.xfail(
-    raises=pytest.fail.Exception, reason="An object is read with the settings of those that finished before it"
-)
-
-
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=OPEN_BUG), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_user_ids_do_not_depend_on_latency_of_objects(has_trigger):
     """Steps: load two objects into two datasets, each time with a delay in the download of another object.
 

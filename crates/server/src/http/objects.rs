@@ -11,7 +11,7 @@ use userseq_api::{DatasetDefinition, FinishedPart, ObjectInput, ObjectList, Obje
 use userseq_catalog::{Dataset, LoadId, LoadPart, PartAttempt};
 use userseq_cluster::SliceAddress;
 use userseq_formats::{Input, ReadOptions, infer_schema, take_slice_batches};
-use userseq_model::{Error, ErrorCode, EventBatch, PartHistory, Result, Schema};
+use userseq_model::{Error, ErrorCode, EventBatch, ParseSettings, PartHistory, Result, Schema};
 use userseq_runtime::JobPriority;
 use userseq_service::read_dataset;
 use userseq_storage::Slice;
@@ -136,8 +136,13 @@ async fn stage_object(
     (load_id, part): (u64, u32),
     request: ObjectInput,
 ) -> Result<ReadReport<FinishedPart>> {
-    let input = open_object(api, access, request, &dataset.schema, 0).await?;
-    let schema = dataset.schema.clone();
+    let mut schema = dataset.schema.clone();
+    if request.has_siblings || request.load_settings.is_some() {
+        // Timing decides which other objects are finished, so their settings may only contradict those of this one.
+        let stored_settings = api.node.catalog().get_state().get_dataset_by_id(dataset.id)?.schema.parsing.clone();
+        *schema.parsing = ParseSettings { aliases: schema.parsing.aliases.clone(), ..*stored_settings };
+    }
+    let input = open_object(api, access, request, &schema, 0).await?;
     let batches = api.environment.run_blocking(move || input.read_load_batches(&schema)).await;
     let mut batches = batches.map_err(Error::from)?.fuse().peekable();
     let (attempt, mut slice_count, mut event_count) = (api.environment.generate_random(), 0, 0);
