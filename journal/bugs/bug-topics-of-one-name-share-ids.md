@@ -4,12 +4,13 @@
 
 **How it showed.** Of two different messages with one user, timestamp, type, topic name, partition and offset, one was stored.
 
-**Cause.** The source lacked the topic's id.
+**Cause.** The id had only the topic's name, the partition and the offset.
 
-**Fix.** The source includes it. See [the migration](../generated-event-ids.md#changing-a-stored-function).
+**Fix.** Its number also has 16 bits of a checksum of the message's value. See [the migration](../generated-event-ids.md#changing-a-stored-function). The first fix added the topic's id to the source. It did nothing
+on brokers before Kafka 2.8, [doubled messages](bug-topic-that-gains-id-doubles-messages.md) after their upgrade, and doubled those of a mirror that keeps the offsets.
 
-**Cost.** A mirrored topic is another source, even if it keeps the offsets.
+**Cost.** Two more bytes for each event without an `event_id`, by calculation.
 
-**Limit.** Brokers before Kafka 2.8 have no topic ids.
+**Limit.** Of different messages that share a topic name, partition, offset, user, timestamp and type, one pair in 65,536 has one checksum.
 
 **Test.** `test_same_topic_name_in_two_clusters.py`.

@@ -7,15 +7,8 @@ from support.kafka_broker import KafkaBroker, consume_until_end, count_events
 CLICK = {"user_id": "ana", "timestamp": "2026-11-01", "event_type": "click"}
 
 
-WITHOUT_TOPIC_IDS = pytest.mark.xfail(
-    raises=pytest.fail.Exception, reason="Brokers before Kafka 2.8 have no topic ids, so equal offsets count as a retry"
-)
-
-
-@pytest.mark.parametrize(
-    ("has_trigger", "has_topic_ids"),
-    [(True, True), (False, True), (False, False), pytest.param(True, False, marks=WITHOUT_TOPIC_IDS)],
-)
+@pytest.mark.parametrize("has_trigger", [True, False])
+@pytest.mark.parametrize("has_topic_ids", [True, False])
 def test_messages_with_equal_offsets_and_other_values_each_count(cluster, has_trigger, has_topic_ids):
     """Steps: consume one click without an id from each of two clusters. They share a user and a date, but no region.
 

@@ -11,10 +11,12 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use userseq_client::{Client, ClientError};
 use userseq_formats::{Format, encode_live_body};
-use userseq_model::{ErrorCode, EventBatch, IdentityDeclaration, OffsetRange, OffsetUpdate, RESERVED_COLUMNS, Schema};
+use userseq_model::{
+    ErrorCode, EventBatch, IdScheme, IdentityDeclaration, OffsetRange, OffsetUpdate, RESERVED_COLUMNS, Schema,
+};
 
 use super::Consumer;
-use super::decode::{IdSource, InvalidMessage, decode_messages};
+use super::decode::{InvalidMessage, decode_messages};
 use super::reader::{Position, Positions, TopicReader, compute_positions};
 
 /// A commit compares only the offsets that it advances, so all of them are compared at this interval.
@@ -96,7 +98,7 @@ impl Worker {
             if let Some(topic_id) = topic_id.filter(|id| has_advanced && stored_topic_id != Some(*id)) {
                 stored_topic_id = self.consumer.check_topic_id(topic_id, is_verified).await?;
             }
-            self.commit_batch(&messages, IdSource { topic_id, scheme: &scheme }, &positions, stored_positions).await?;
+            self.commit_batch(&messages, &scheme, &positions, stored_positions).await?;
             if last_check_time.elapsed() >= OFFSET_CHECK_INTERVAL {
                 match self.fetch_positions().await {
                     Ok(positions) if positions != *stored_positions => return Ok(false),
@@ -120,7 +122,7 @@ impl Worker {
     async fn commit_batch(
         &self,
         messages: &[OwnedMessage],
-        id_source: IdSource<'_>,
+        scheme: &IdScheme,
         positions: &Positions,
         stored_positions: &mut Positions,
     ) -> Result<()> {
@@ -136,7 +138,7 @@ impl Worker {
                 group_positions.iter_mut().for_each(|(partition, position)| *position = positions[partition]);
             }
             let ranges = list_advances(stored_positions, &group_positions);
-            if self.commit_messages(group, id_source, &ranges, &mut dead_letters).await? {
+            if self.commit_messages(group, scheme, &ranges, &mut dead_letters).await? {
                 stored_positions.extend(group_positions);
             } else {
                 let (first_half, second_half) = group.split_at(group.len() / 2);
@@ -154,7 +156,7 @@ impl Worker {
     async fn commit_messages(
         &self,
         messages: &[OwnedMessage],
-        id_source: IdSource<'_>,
+        scheme: &IdScheme,
         ranges: &[OffsetRange],
         dead_letters: &mut DeadLetters,
     ) -> Result<bool> {
@@ -163,7 +165,7 @@ impl Worker {
         loop {
             let pending_messages = list_pending_messages(messages, dead_letters);
             let (batches, invalid_messages) = tokio::task::block_in_place(|| {
-                decode_messages(&pending_messages, &self.consumer.options, &schema, id_source)
+                decode_messages(&pending_messages, &self.consumer.options, &schema, scheme)
             });
             if messages.len() > 1 && count_cells(&batches) > MAX_CELL_COUNT {
                 return Ok(false);
