@@ -1,4 +1,4 @@
-"""A repeated keyed deletion returns its first commit or is refused, and spares later events."""
+"""A repeated keyed deletion returns its first commit, once a refused bound is shortened, and spares later events."""
 
 import pytest
 
@@ -37,5 +37,8 @@ def test_retry_after_upgrade_spares_later_events(has_trigger):
         cluster.binary_path = get_binary_path()
         cluster.start()
         reply = delete_day(cluster, fraction)
-        assert reply[0] == 400 if has_trigger else reply == first_reply, reply
+        if has_trigger:
+            assert reply[0] == 400 and "microsecond" in reply[1]["error"]["message"], reply
+            reply = delete_day(cluster, fraction[:6])
+        assert reply == first_reply
         assert count_events(cluster) == 1
