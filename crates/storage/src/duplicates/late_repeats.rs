@@ -4,7 +4,7 @@
 
 use userseq_model::{HashRange, IdentityRules, Timestamp};
 
-use super::overlaps::find_ambiguous_ties;
+use super::overlaps::{CommonId, find_ambiguous_ties};
 use super::{RepeatRules, find_copies, find_repeats};
 use crate::build::BuildPlan;
 use crate::mask::Mask;
@@ -27,7 +27,10 @@ pub(crate) fn find_late_repeats(
     (hash_range, options): (HashRange, &StoreOptions),
 ) -> Result<Vec<RunView>> {
     let select_ties = |views: &[RunView], other_views: &[RunView]| {
-        select_rows(views, views.iter().map(|view| find_ambiguous_ties(view, other_views, &rules.key)))
+        select_rows(
+            views,
+            views.iter().map(|view| find_ambiguous_ties(view, other_views, &rules.key, CommonId::Identity)),
+        )
     };
     let tied_views = select_ties(remaining_views, load_views)?;
     if tied_views.is_empty() {

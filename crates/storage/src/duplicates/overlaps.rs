@@ -12,16 +12,42 @@ use crate::identity::{IdentityReader, RowIdentity};
 use crate::mask::Mask;
 use crate::{Result, RunView};
 
-/// A set of the kinds of [`RowIdentity`], with one bit for each.
+/// A set of the kinds of ids that rows have, with one bit for each.
 type Kinds = u8;
 
 const GENERATED_KIND: Kinds = 1;
+const EVENT_ID_KIND: Kinds = 2;
+const KEY_KIND: Kinds = 4;
+const KEY_AND_EVENT_ID_KIND: Kinds = 8;
 
-fn get_kind(identity: RowIdentity) -> Kinds {
-    match identity {
-        RowIdentity::Generated(_) => GENERATED_KIND,
-        RowIdentity::Explicit(_) => 2,
-        RowIdentity::Key(_) => 4,
+fn read_kind(reader: &IdentityReader, row: usize) -> Result<Kinds> {
+    Ok(match (reader.has_key(row)?, reader.read_event_id(row)?.to_generated().is_none()) {
+        (false, false) => GENERATED_KIND,
+        (false, true) => EVENT_ID_KIND,
+        (true, false) => KEY_KIND,
+        (true, true) => KEY_AND_EVENT_ID_KIND,
+    })
+}
+
+/// What two ties must both have so that they are not ambiguous.
+#[derive(Clone, Copy)]
+pub(super) enum CommonId {
+    /// The key, or only an `event_id`.
+    Identity,
+    /// The key, or an `event_id`.
+    Any,
+}
+
+impl CommonId {
+    /// Returns the kinds that have such an id in common with `kind`.
+    fn get_matching_kinds(self, kind: Kinds) -> Kinds {
+        match (self, kind) {
+            (_, GENERATED_KIND) => 0,
+            (Self::Identity, EVENT_ID_KIND) => EVENT_ID_KIND,
+            (Self::Any, EVENT_ID_KIND) => EVENT_ID_KIND | KEY_AND_EVENT_ID_KIND,
+            (Self::Any, KEY_AND_EVENT_ID_KIND) => !GENERATED_KIND,
+            _ => KEY_KIND | KEY_AND_EVENT_ID_KIND,
+        }
     }
 }
 
@@ -29,7 +55,7 @@ fn get_kind(identity: RowIdentity) -> Kinds {
 const MAX_SOURCE_COUNT: usize = 1 << 20;
 
 /// Counts the rows of `targets` that have no copy in `stored_views`, and are ties of a visible row of `remaining_views`. Two
-/// ties that both have a key, or both have only an `event_id`, are known to be distinct and do not count.
+/// ties that both have a key, or both have an `event_id`, are told apart by that and do not count.
 /// `combined_views` have what a row of `targets` keeps of its stored copy, which may include an `event_id`.
 pub(crate) fn count_overlaps(
     targets: &[RunView],
@@ -41,7 +67,7 @@ pub(crate) fn count_overlaps(
     let (mut tied_views, mut masks, mut overlaps) = (Vec::new(), Vec::new(), Overlaps::default());
     for target in targets {
         let pair = [
-            find_ambiguous_ties(target, remaining_views, key)?,
+            find_ambiguous_ties(target, remaining_views, key, CommonId::Any)?,
             find_ties_of_own_source(target, remaining_views, key)?,
         ];
         if pair.iter().any(|mask| mask.hidden_count() > 0) {
@@ -150,13 +176,18 @@ fn visit_sources(
     Ok(())
 }
 
-/// Returns the rows of `target` that are ties of a visible row of `remaining_views`, and not known to be distinct from it.
-pub(super) fn find_ambiguous_ties(target: &RunView, remaining_views: &[RunView], key: &DeclaredKey) -> Result<Mask> {
+/// Returns the rows of `target` that are ties of a visible row of `remaining_views`, and lack a `common_id` with it.
+pub(super) fn find_ambiguous_ties(
+    target: &RunView,
+    remaining_views: &[RunView],
+    key: &DeclaredKey,
+    common_id: CommonId,
+) -> Result<Mask> {
     let mut overlaps = Mask::default();
     for other in remaining_views {
         let mark_ties = |side: Side, other_side: Side, ties: &[[Range<usize>; 2]]| {
             ties.iter().cloned().try_for_each(|[rows, other_rows]| {
-                mark_overlaps(side, rows, read_kinds(other_side, other_rows, key)?, key, &mut overlaps)
+                mark_overlaps(side, rows, read_kinds(other_side, other_rows, key)?, (key, common_id), &mut overlaps)
             })
         };
         for [spans, other_spans] in visit_ties(target, other, |_, _| true, mark_ties)? {
@@ -165,7 +196,9 @@ pub(super) fn find_ambiguous_ties(target: &RunView, remaining_views: &[RunView],
                 other_kinds |= span.read(other, |side| read_kinds(side, span.get_rows(), key))?;
             }
             for span in spans {
-                span.read(target, |side| mark_overlaps(side, span.get_rows(), other_kinds, key, &mut overlaps))?;
+                span.read(target, |side| {
+                    mark_overlaps(side, span.get_rows(), other_kinds, (key, common_id), &mut overlaps)
+                })?;
             }
         }
     }
@@ -176,7 +209,7 @@ pub(super) fn find_ambiguous_ties(target: &RunView, remaining_views: &[RunView],
 fn read_kinds(side: Side, rows: Range<usize>, key: &DeclaredKey) -> Result<Kinds> {
     let (reader, mut kinds) = (IdentityReader::new(side.section, key), 0);
     for row in side.iter_visible_rows(rows) {
-        kinds |= get_kind(reader.read(row)?);
+        kinds |= read_kind(&reader, row)?;
         if kinds & GENERATED_KIND != 0 {
             break;
         }
@@ -188,12 +221,14 @@ fn mark_overlaps(
     side: Side,
     rows: Range<usize>,
     other_kinds: Kinds,
-    key: &DeclaredKey,
+    (key, common_id): (&DeclaredKey, CommonId),
     overlaps: &mut Mask,
 ) -> Result<()> {
     let (reader, mut marked_rows) = (IdentityReader::new(side.section, key), Vec::new());
     for row in rows {
-        if other_kinds & GENERATED_KIND != 0 || other_kinds & !get_kind(reader.read(row)?) != 0 {
+        if other_kinds & GENERATED_KIND != 0
+            || other_kinds & !common_id.get_matching_kinds(read_kind(&reader, row)?) != 0
+        {
             marked_rows.push(row);
         }
     }

@@ -359,10 +359,9 @@ impl Model {
         let mut remaining_events = self.list_undeleted_events(commit);
         remaining_events.retain(|event| !has_copy(event, &rows, key));
         let has_key = |event: &Event| has_key(event, key);
-        let has_only_id = |event: &Event| !has_key(event) && has_event_id(event);
         let is_overlap = |row: &&Event| {
             let mut ties = remaining_events.iter().filter(|event| get_tie_group(event) == get_tie_group(row));
-            ties.any(|event| ![row, event].into_iter().all(has_key) && ![row, event].into_iter().all(has_only_id))
+            ties.any(|event| ![row, event].into_iter().all(has_key) && ![row, event].into_iter().all(has_event_id))
                 && !has_copy(row, &self.snapshots[&self.last_sequence()], key)
         };
         BTreeSet::from_iter(rows.iter().filter(is_overlap).map(|row| get_identity(row, key))).len() as u64
