@@ -93,6 +93,13 @@ load's deleted events, so a running merge and other prepared loads handle them l
 have forgotten by then, and a second scan never ends beside a running feed. The counts of `dataset status` differ after a split, since replicas split at
 different sequences and the counts have no hash. Neither fix was built.
 
+A short hold of the feed would let a last scan end, but only one that reads just the newest commits, and a snapshot does not know which rows those are. Repeating the whole scan a few times
+would pass the test, which sends one row, and help no running feed.
+
+**Forgotten files.** The history forgets the digests of the oldest files. A reading with other settings can move rows to any time, so no bound on times can stand for those digests, and a
+refusal of every unknown file would stop each nightly load. A Bloom filter refuses new files as it fills, and a shorter record only moves the limit. The replicas have the source of each row without an
+id, but finding one means reading the ids of every section.
+
 ## Concurrent loads
 
 A load commits only once the replicas have compared it with each committed load whose hours and types it shares, if either lacks ids. Each such

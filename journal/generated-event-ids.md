@@ -13,7 +13,7 @@ per event, and format 4 took 6.3 without ids.
 | A hash in each row (2 million batches of one row) | 14.3 |
 | Load: a dictionary per section, and the rank among ties | 6.9 |
 | Feed: the dictionary, and the row number in batches of 10,000, 1,000, 100 and 10 rows | 9.3, 9.7, 11.4, 14.6 |
-| Kafka: 16 sources, and the offset | 9.1 |
+| Kafka: 16 sources, and the offset, before the [checksum](bugs/bug-topics-of-one-name-share-ids.md) of two bytes | 9.1 |
 
 Positions make staged slices 2.5 bytes larger (11.1 against 8.6), which is about what ranking saves in a run.
 **Batches of 10 rows miss the 12 bytes,** and so will a store of over a million batches. A 40-bit source would fit, but two of a
@@ -60,7 +60,7 @@ bytes that Arrow leaves undefined, and a message's on too little, the name of it
 | For Kafka, the first topic id of a name keeps the old source | The first consumer after an upgrade may be of the second cluster. |
 | **Rows before the end of the dataset's recorded hours keep the old functions** | Chosen. The first registration of a newer node fixes the bound, and a backup carries or implies it. |
 
-Backfills before the bound keep the old bugs, and one event with a wrong clock raises it. An export has no bound, so a dataset that is created from one does
+Backfills before the bound keep the old bugs, and one event with a wrong clock raises it. A CSV or NDJSON export has no bound, so a dataset that is created from one does
 not recognise the frames and messages of 0.5.0. The same registration records the last commit under the old rules of repeats, since one replica may have flushed a commit that another replays.
 
 Null words could not be decided from the input alone. Hashing the word even where it is read as null makes R's CSV differ from the same rows in Parquet. Ignoring

@@ -10,7 +10,8 @@
 
 **Cost.** An export that corrects a keyed dataset needs the key's columns.
 
-**Limit.** A load by key replaces those ids, so an export from before it still doubles. Refusing every tie of a load that has `_generated_id` without the key's
-columns was built and withdrawn: NDJSON omits null values, so it also refused whole exports of types that have no key.
+**Second case.** A load by key replaces those ids, so an export from before it still doubled. Refusing every tie of a load that has `_generated_id` without the key's
+columns was built and withdrawn: NDJSON omits null values, so it also refused whole exports of types that have no key. Such a load is now refused only if its rows lie in
+hours in which the write history has their type with the key.
 
 **Test.** `test_generated_id_beside_key.py`.

@@ -7,6 +7,6 @@
 
 **Cause.** The check of known files compares the digest of all accepted rows, even if each has an id. 0.5.0 recorded no digest of an ingested file with ids.
 
-**Fix.** A file whose rows have [a common id](../ingested-files.md#files-with-a-common-id) is sent as live batches again, which record no digest. For other files, the message names `userseq load --allow-reread`.
+**Fix.** `ingest` has `--allow-reread`. The first fix recorded no digest of a file with ids, which [doubled its events](bug-ingest-rereads-keyed-file.md).
 
 **Test.** `identity/test_ingest_refuses_rows_with_ids.py`.

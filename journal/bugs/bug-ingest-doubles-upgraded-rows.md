@@ -6,6 +6,6 @@
 
 **Cause.** The write history decides between a load and batches, and it lacks the rows of releases up to 0.4.0. Batches are matched with those only by value.
 
-**Fix.** None yet.
+**Fix.** No row of a file is compared by value any more. One that lies before `loaded_until`, where the history may lack rows, makes the file's [one commit](../ingested-files.md#one-commit-for-each-file) a load.
 
 **Test.** `identity/test_ingest_beside_upgraded_rows.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** [Batches of a file](../ingested-files.md#files-with-a-common-id) neither record the file's digest nor check an earlier one.
 
-**Fix.** None yet.
+**Fix.** A file is [one commit](../ingested-files.md#one-commit-for-each-file), which records and checks its digest also as a batch. `ingest` has `--allow-reread`.
 
 **Test.** `identity/test_ingest_rereads_keyed_file.py`.

@@ -7,6 +7,6 @@ and so did the files under 0.5.0 (1.1 s). In one run each on three nodes, 128 pa
 
 **Cause.** Every file was [one load](../ingested-files.md), and `prepare_loads` prepares the loads of a store one after another. Each commit also makes the probes of all loads of its hours stale, even if every row has an id.
 
-**Fix.** A file whose rows have [a common id](../ingested-files.md#files-with-a-common-id) is sent as live batches again. Other files still wait, as their rows without ids did in 0.5.0.
+**Fix.** A small file whose rows have a common id is [one live batch](../ingested-files.md#one-commit-for-each-file). Other files still wait, as only their rows without ids did in 0.5.0.
 
 **Test.** `writes/test_ingest_beside_bulk_load.py`.

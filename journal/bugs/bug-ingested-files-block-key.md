@@ -6,6 +6,6 @@
 
 **Cause.** `DeclareKey` fails while any load is sealed, and repeats its scan of the whole dataset if one has committed meanwhile. Each file was a load.
 
-**Fix.** A file whose rows have [a common id](../ingested-files.md#files-with-a-common-id) is sent as live batches again.
+**Fix.** A small file whose rows have a common id is [one live batch](../ingested-files.md#one-commit-for-each-file).
 
 **Test.** `writes/test_ingest_beside_bulk_load.py`.

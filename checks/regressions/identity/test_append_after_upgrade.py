@@ -7,21 +7,23 @@ from support.kafka_broker import count_events
 
 HEADER = "user_id,timestamp,event_type\n"
 OPEN_BUG = pytest.mark.xfail(
-    raises=pytest.fail.Exception, reason="Rows before the bound keep the append of the upgrade"
+    raises=pytest.fail.Exception, reason="Rows of the hours that 0.5.0 has written keep the append of the upgrade"
 )
 
 
 @pytest.mark.releases
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=OPEN_BUG), False])
-def test_equal_rows_of_two_streams_count_under_later_append(has_trigger):
+@pytest.mark.parametrize(
+    "stored_time",
+    [pytest.param("2026-11-01T10:30:00Z", marks=OPEN_BUG), "2036-01-01T00:00:00Z", "2025-01-01T00:00:00Z"],
+)
+def test_equal_rows_of_two_streams_count_under_later_append(stored_time):
     """Steps: upgrade a dataset, declare `append`, and stream two servers' logs, which each have a click of one user.
 
-    Trigger: the dataset had a later event at the upgrade, here one with a wrong clock.
+    Trigger: the dataset had an event of that hour at the upgrade. A later one, such as one with a wrong clock, has no effect.
     """
     with Cluster(1, binary_path=get_binary_path("0.5.0")) as cluster:
         cluster.run_checked_command("dataset", "put", "ads")
-        year = 2036 if has_trigger else 2025
-        cluster.run_checked_command("ingest", "ads", input=f"{HEADER}eve,{year}-01-01T00:00:00Z,view\n")
+        cluster.run_checked_command("ingest", "ads", input=f"{HEADER}eve,{stored_time},view\n")
         cluster.stop()
         cluster.binary_path = get_binary_path()
         cluster.start()

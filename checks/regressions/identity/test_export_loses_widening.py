@@ -6,7 +6,7 @@ from support.kafka_broker import count_events
 
 HEADER = "user_id,timestamp,event_type,coupon\n"
 BATCH = HEADER + "ana,2026-11-01,click,N/A\n" + "".join(f"user{index},2026-11-01,click,fall\n" for index in range(99))
-OPEN_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="An export lacks the record of widened properties")
+OPEN_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="CSV has no metadata for the widened properties")
 
 
 def send_batch(cluster, body):
@@ -14,8 +14,11 @@ def send_batch(cluster, body):
     assert status == 200, reply
 
 
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=OPEN_BUG), False])
-def test_batch_adds_nothing_after_export_and_load(cluster, has_trigger):
+@pytest.mark.parametrize(
+    ("has_trigger", "file_format"),
+    [(True, "parquet"), (False, "parquet"), pytest.param(True, "csv", marks=OPEN_BUG), (False, "csv")],
+)
+def test_batch_adds_nothing_after_export_and_load(cluster, has_trigger, file_format):
     """Steps: send a batch with one `N/A`, and move the dataset by an export. Send a later batch, and the first again.
 
     Trigger: `coupon` was `unknown` before it became a `string`.
@@ -23,9 +26,15 @@ def test_batch_adds_nothing_after_export_and_load(cluster, has_trigger):
     cluster.run_checked_command("dataset", "put", "ads", "coupon=unknown" if has_trigger else "coupon=string")
     send_batch(cluster, BATCH)
     assert count_events(cluster) == 100
-    cluster.run_checked_command("export", "ads", cluster.directory / "export")
+    path = cluster.directory / "export"
+    if file_format == "parquet":
+        cluster.run_checked_command("export", "ads", path)
+    else:
+        path = cluster.write_file(
+            "export.csv", cluster.request("GET", "/v1/datasets/ads/export?format=csv&generated_ids=true")[1].decode()
+        )
     assert cluster.request("DELETE", "/v1/datasets/ads")[0] == 200
-    cluster.run_checked_command("load", "ads", cluster.directory / "export")
+    cluster.run_checked_command("load", "ads", path)
     send_batch(cluster, HEADER + "ben,2026-11-05,click,fall\n")
     send_batch(cluster, BATCH)
     if (event_count := count_events(cluster)) != 101:

@@ -54,7 +54,6 @@ def test_same_file_with_added_key_column_adds_nothing(cluster, has_trigger):
     check_event_count(cluster, "loading the same file again")
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, reason="A load by key replaces the generated ids that the export has")
 def test_export_without_key_adds_nothing_after_load_by_key(cluster):
     """Steps: export the column `cost` with generated ids. Load another file of the clicks, which changes those ids, and then
     the export.
@@ -64,5 +63,18 @@ def test_export_without_key_adds_nothing_after_load_by_key(cluster):
     cluster.run_checked_command("export", "ads", output_directory, "--columns", "cost", "--generated-ids")
     clicks_path = cluster.write_file("clicks.csv", FILE_CONTENT.splitlines(keepends=True)[0] + CLICKS)
     cluster.run_checked_command("load", "ads", clicks_path)
-    cluster.run_command("load", "ads", output_directory)
+    result = cluster.run_command("load", "ads", output_directory)
     check_event_count(cluster, "loading an older export")
+    assert "include the columns of the dataset's key" in result.stderr, result.stderr
+    cluster.run_checked_command("load", "ads", output_directory, "--rename", "_generated_id=")
+    assert count_events(cluster) == 2 * ROW_COUNT
+
+
+def test_export_of_keyless_type_is_added_beside_its_ties(cluster):
+    """The export lacks the key's column, but no purchase has the key. With `append`, one of another source is another event."""
+    cluster.run_checked_command(
+        "load", "ads", cluster.write_file("events.csv", FILE_CONTENT), "--append", "--key", "auction_id"
+    )
+    content = "user_id,timestamp,event_type,_generated_id\nuser1,2026-11-01T11:00:00Z,purchase,8000000000000001-0\n"
+    cluster.run_checked_command("load", "ads", cluster.write_file("export.csv", content))
+    assert count_events(cluster) == ROW_COUNT + 1

@@ -5,12 +5,11 @@ import pytest
 from support.harness import Cluster, get_binary_path
 from support.kafka_broker import count_events
 
-OPEN_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="the write history lacks the rows of release 0.4.0")
 HEADER = "user_id,timestamp,event_type,cost,event_id\n"
 
 
 @pytest.mark.releases
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=OPEN_BUG), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_contradicting_file_is_refused_after_upgrade(has_trigger):
     """Steps: load a click without an id, upgrade, and ingest it with an id and a corrected cost.
 

@@ -1,4 +1,4 @@
-"""`ingest FILE` sends live batches if ids decide which of its rows are new, and otherwise commits one load."""
+"""`ingest FILE` is one commit: a live batch if it is small and ids decide which of its rows are new, and otherwise a load."""
 
 import json
 
@@ -54,15 +54,18 @@ def test_ties_with_event_ids_in_distant_batches_all_count(cluster):
         views = [f"{user_id}{index},2026-11-01T10:00:00Z,view,{index},\n" for index in range(view_count)]
         path = cluster.write_file("clicks.csv", "".join([header, other_clicks[0], *views, first_click, *other_clicks]))
         summary = json.loads(cluster.run_checked_command("ingest", "ads", path, "--format", "json").stdout)
-        assert summary["batch_count"] > 1
+        assert summary["batch_count"] == 1
     assert count_events(cluster) == 2 * (view_count + 3)
 
 
 def test_batch_of_file_is_refused_beside_rows_without_ids(cluster):
-    """The command has chosen batches before those rows arrived."""
+    """The command then sends a load."""
     write_clicks(cluster, "ingest", "ana", [NO_ID])
     status, reply = cluster.request(
-        "POST", "/v1/datasets/ads/events?from_file=true", format_clicks("ana", [ONLY_ID]), {"Content-Type": "text/csv"}
+        "POST",
+        "/v1/datasets/ads/events",
+        format_clicks("ana", [ONLY_ID]),
+        {"Content-Type": "text/csv", "Userseq-Files": "{}"},
     )
     assert (status, reply["error"]["code"], count_events(cluster)) == (409, "ambiguous_identity", 1)
 
@@ -83,11 +86,57 @@ def test_rejected_row_is_listed_once(cluster, last_row):
     assert (len(output_path.read_text().splitlines()), count_events(cluster)) == (1, 1)
 
 
-def test_refusal_of_known_file_names_command_that_has_option(cluster):
+def test_refusal_of_known_file_names_option_of_ingest(cluster):
     path = cluster.write_file("clicks.csv", HEADER + "ana,2026-11-01 10:00:00,click,,\n")
     cluster.run_checked_command("ingest", "ads", path)
     result = cluster.run_command("ingest", "ads", path, "--timezone", "Asia/Tokyo")
-    assert "`userseq load --allow-reread`" in result.stderr, result.stderr
+    assert "--allow-reread" in result.stderr and count_events(cluster) == 1, result.stderr
+    cluster.run_checked_command("ingest", "ads", path, "--timezone", "Asia/Tokyo", "--allow-reread")
+    assert count_events(cluster) == 2
+
+
+def test_file_with_more_intervals_than_history_holds_is_accepted(cluster):
+    """The history joins the two nearest of 33 intervals. Here a stored row without an id lies between them."""
+
+    def format_row(hour, event_id):
+        return f"ana,{1793491200 + 3600 * hour},click,{event_id},\n"
+
+    cluster.run_checked_command("load", "ads", cluster.write_file("old.csv", HEADER + format_row(2, "")))
+    hours = [0, 4, *range(100, 4100, 100)]
+    path = cluster.write_file("new.csv", HEADER + "".join(format_row(hour, "e1") for hour in hours))
+    for _ in range(2):
+        cluster.run_checked_command("ingest", "ads", path)
+        assert count_events(cluster) == 1 + len(hours)
+
+
+@pytest.mark.parametrize("client_name", ["command_line", "http"])
+def test_refused_write_adds_no_column(cluster, client_name):
+    write_clicks(cluster, "load", "ana", [NO_ID])
+    content = "user_id,timestamp,event_type,event_id,cost\nana,2026-11-01T10:00:00Z,click,e1,5\n"
+    if client_name == "http":
+        headers = {"Content-Type": "text/csv"}
+        assert cluster.request("POST", "/v1/datasets/ads/events?add_columns=true", content, headers)[0] == 409
+    else:
+        result = cluster.run_command("ingest", "ads", cluster.write_file("costs.csv", content), "--add-columns")
+        assert "may duplicate stored events" in result.stderr, result.stderr
+    assert "cost" not in json.dumps(cluster.request("GET", "/v1/datasets/ads")[1])
+
+
+def test_batch_has_generated_ids_of_load(cluster):
+    """With `append`, only those ids show that a file which is read without its key repeats the stored events."""
+    cluster.declare_append("ads")
+    path = cluster.write_file("clicks.csv", format_clicks("ana", [ONLY_KEY] * 3))
+    cluster.run_checked_command("dataset", "put", "loaded", "auction=string", "--key", "auction")
+    cluster.run_checked_command("load", "loaded", path)
+    cluster.run_checked_command("ingest", "ads", path)
+    assert (count_events(cluster), count_loads(cluster)) == (3, 0)
+    assert cluster.query("loaded", {"type": "count"})[0] == 200
+    exports = [
+        cluster.request("GET", f"/v1/datasets/{name}/export?format=csv&generated_ids=true")
+        for name in ["ads", "loaded"]
+    ]
+    assert exports[0] == exports[1] and exports[0][0] == 200
+    assert "may count twice" in cluster.run_command("load", "ads", path, "--rename", "auction=").stderr
 
 
 def test_load_and_feed_with_event_ids_are_both_accepted(cluster):
@@ -95,3 +144,12 @@ def test_load_and_feed_with_event_ids_are_both_accepted(cluster):
     cluster.run_checked_command("ingest", "ads", input=format_clicks("ben", [BOTH_IDS, ONLY_ID]))
     write_clicks(cluster, "load", "cai", [BOTH_IDS, ONLY_ID])
     assert count_events(cluster) == 6
+
+
+@pytest.mark.parametrize("rows", [(BOTH_IDS, ONLY_ID), (ONLY_ID, BOTH_IDS)])
+@pytest.mark.parametrize(("command", "view_count"), [("load", 0), ("ingest", 0), ("ingest", 200_000)])
+def test_tie_with_other_event_id_is_added_if_only_one_has_key(cluster, command, view_count, rows):
+    write_clicks(cluster, "load", "ana", rows[:1])
+    views = "".join(f"user{index},2026-11-01T10:00:00Z,view,1,\n" for index in range(view_count))
+    cluster.run_checked_command(command, "ads", cluster.write_file("more.csv", format_clicks("ana", rows[1:]) + views))
+    assert count_events(cluster) == 2 + view_count

@@ -7,7 +7,6 @@ import pytest
 
 from support.harness import Cluster
 
-OPEN_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="a file's batch does not make a load's probe stale")
 HEADER = "user_id,timestamp,event_type,cost,event_id\n"
 CLICK_COUNT = 100
 ATTEMPT_COUNT = 200
@@ -25,7 +24,7 @@ def count_events(cluster, dataset_name):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=OPEN_BUG), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_contradicting_ingest_beside_load_counts_once(has_trigger):
     """Steps: load clicks without ids, and ingest them with ids and another cost.
 

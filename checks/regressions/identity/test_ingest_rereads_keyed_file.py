@@ -4,17 +4,13 @@ import pytest
 
 from support.kafka_broker import count_events
 
-OPEN_BUG = pytest.mark.xfail(
-    raises=pytest.fail.Exception, reason="live batches neither record nor check a file's digest"
-)
-
 
 @pytest.mark.parametrize(
     "commands",
     [
-        pytest.param(("load", "ingest"), marks=OPEN_BUG),
-        pytest.param(("ingest", "load"), marks=OPEN_BUG),
-        pytest.param(("ingest", "ingest"), marks=OPEN_BUG),
+        ("load", "ingest"),
+        ("ingest", "load"),
+        ("ingest", "ingest"),
         ("load", "load"),
     ],
     ids="-".join,

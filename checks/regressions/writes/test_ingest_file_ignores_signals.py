@@ -14,7 +14,7 @@ ROW_COUNT = 2_000_000
 @pytest.mark.extended
 @pytest.mark.parametrize("has_trigger", [True, False])
 def test_interrupted_ingest_stops_sending(has_trigger):
-    """Steps: send SIGINT during the upload of a file. The trigger is one row without an id, which makes it one load."""
+    """Steps: send SIGINT during the upload of a file. The trigger is one row without an id."""
     with Cluster(1) as cluster:
         cluster.run_checked_command("dataset", "put", "ads")
         header = f"user_id,timestamp,event_type,event_id\nana,2026-11-01,view,{'' if has_trigger else 1}\n"
@@ -23,4 +23,4 @@ def test_interrupted_ingest_stops_sending(has_trigger):
         assert process.poll() is None, "the command ended before the signal"
         process.send_signal(signal.SIGINT)
         assert process.wait(120) != 0
-        assert count_events(cluster) in ([0] if has_trigger else range(1, ROW_COUNT))
+        assert count_events(cluster) == 0

@@ -10,6 +10,9 @@ use utoipa::ToSchema;
 
 /// The request header of a live batch that holds an [`userseq_model::OffsetUpdate`] as JSON.
 pub const OFFSETS_HEADER: &str = "userseq-offsets";
+/// The request header of a live batch that holds [`userseq_model::FileDigests`] as JSON. It serves `userseq ingest`, and is no
+/// stable interface.
+pub const FILES_HEADER: &str = "userseq-files";
 
 /// How far a dataset has consumed one source.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -156,22 +156,24 @@ impl Client {
         body: Bytes,
         idempotency_key: Option<&str>,
     ) -> Result<Commit> {
-        self.send_file_events(dataset, content_type, body, idempotency_key, false).await
+        self.send_file_events(dataset, content_type, body, idempotency_key, None).await
     }
 
-    /// Like [`Self::send_events`]. With `is_from_file`, the rows are recorded as a file's, and do not count as a feed.
+    /// Like [`Self::send_events`]. With `files`, the body has all their rows, and the error `ambiguous_identity` means that they
+    /// must be sent as a load.
     pub async fn send_file_events(
         &self,
         dataset: &str,
         content_type: &str,
         body: Bytes,
         idempotency_key: Option<&str>,
-        is_from_file: bool,
+        files: Option<&userseq_model::FileDigests>,
     ) -> Result<Commit> {
         let generate_key = || format!("{RETRY_KEY_PREFIX}{}", generate_idempotency_key());
         let key = idempotency_key.map_or_else(generate_key, str::to_owned);
+        let files = files.map(|files| serde_json::json!(files).to_string());
         self.fetch((Method::POST, &["datasets", dataset, "events"]), |request| {
-            let request = request.query(&[("from_file", is_from_file.then_some(true))]);
+            let request = files.iter().fold(request, |request, files| request.header(crate::wire::FILES_HEADER, files));
             request.header(IDEMPOTENCY_KEY_HEADER, &key).header(CONTENT_TYPE, content_type).body(body.clone())
         })
         .await

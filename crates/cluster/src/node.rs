@@ -314,7 +314,11 @@ impl Node {
         self.context.check_in_service()?;
         let event_count = batches.iter().map(|batch| batch.len() as u64).sum();
         let key = key.map_or(CommitKey::None, |key| key.bind(&dataset));
-        let rows = LiveRows::from_batches(&dataset, &batches, ticket.is_from_file)?;
+        let rows = LiveRows::from_batches(&dataset, &batches, ticket.files)?;
+        if !rows.is_from_feed() {
+            // A refusal only makes the client send a load, so even one from a stale state is right, and saves the write.
+            self.catalog().get_state().check_live_rows(&dataset, &rows, [])?;
+        }
         let batch = AppendBatch { dataset_id: dataset.id, inputs: batches, key, offsets, rows: rows.clone() };
         let conflict = match self.log.append(&dataset, batch, new_columns).await? {
             OFFSET_CONFLICT => "the stored offsets differ from the batch's `from` offsets; read them again",

@@ -14,12 +14,12 @@ use std::io;
 use std::str::FromStr;
 
 use userseq_model::{
-    EventBatch, GeneratedId, Id, IdScheme, IdentityDeclaration, RETRY_KEY_PREFIX, Schema, SourceId, Timestamp,
-    hash_row_values,
+    EventBatch, GeneratedId, Id, IdColumn, IdScheme, IdentityDeclaration, RETRY_KEY_PREFIX, Schema, SourceId,
+    Timestamp, hash_row_values,
 };
 use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::arrow::IDENTITY_KEY;
+use crate::arrow::{ID_SCHEME_KEY, IDENTITY_KEY};
 use crate::parse::{is_null_marker, is_null_name};
 use crate::{Batches, Body, Error, Input, Result};
 
@@ -45,6 +45,11 @@ impl Input {
     /// Returns the declarations of the dataset from which the input was exported, if any.
     pub fn read_identity(&self) -> Result<Option<IdentityDeclaration>> {
         self.open_reader()?.layout.parse_metadata(self.name(), IDENTITY_KEY)
+    }
+
+    /// Returns the scheme of the generated ids in an export, unless it is the default.
+    pub fn read_id_scheme(&self) -> Result<Option<IdScheme>> {
+        self.open_reader()?.layout.parse_metadata(self.name(), ID_SCHEME_KEY)
     }
 
     /// Like [`Self::read_batches`], with the generated ids of a file of a bulk load.
@@ -164,6 +169,34 @@ fn rank_ties(batches: &[EventBatch], row_hashes: &[Vec<u128>]) -> Vec<Vec<u64>> 
         ties.iter().zip(0..).for_each(|(&(_, batch_index, row), rank)| ranks[batch_index][row] = rank);
     }
     ranks
+}
+
+/// Replaces each [position](GeneratedId::from_position) by its rank, as the replicas do for a load. `batches` must have all rows
+/// of their files, in order.
+pub fn rank_positions(batches: &mut [EventBatch]) {
+    let (mut tie_counts, mut ranks) = (foldhash::HashMap::default(), foldhash::HashMap::default());
+    for batch in batches.iter().filter(|batch| !batch.event_ids.generated_ids.is_empty()) {
+        for row in 0..batch.len() {
+            if let Id::Generated(id) = batch.event_ids.get(row)
+                && id.is_position()
+            {
+                let tie = (id.source, batch.user_ids.get(row), batch.timestamps[row], batch.event_types.get(row));
+                // A second copy of a file has the same positions, and so the same ranks.
+                ranks.entry(id).or_insert_with(|| *tie_counts.entry(tie).and_modify(|rank| *rank += 1).or_insert(0));
+            }
+        }
+    }
+    drop(tie_counts);
+    for batch in batches.iter_mut().filter(|_| !ranks.is_empty()) {
+        let mut event_ids = IdColumn::default();
+        for row in 0..batch.len() {
+            event_ids.push(match batch.event_ids.get(row) {
+                Id::Generated(id) if id.is_position() => Id::Generated(GeneratedId { number: ranks[&id], ..id }),
+                id => id,
+            });
+        }
+        batch.event_ids = event_ids;
+    }
 }
 
 /// Generates ids that do not depend on how a stream is cut into batches. Both functions get the hash of each row without

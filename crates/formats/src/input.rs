@@ -93,13 +93,6 @@ impl Input {
         &self.descriptor.options.partition_values
     }
 
-    /// Returns a copy that skips the same invalid rows, but does not list or count them.
-    pub fn without_rejected_row_output(&self) -> Self {
-        let mut input = self.clone();
-        input.descriptor.options.rejected_rows.iter_mut().for_each(|rows| *rows = Arc::default());
-        input
-    }
-
     /// Returns a reader of the input's bytes before decompression.
     pub fn open_bytes(&self) -> io::Result<impl Read> {
         self.source.open()

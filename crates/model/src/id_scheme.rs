@@ -7,7 +7,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{PropertyType, Schema, Timestamp};
+use crate::write_history::TimeIntervals;
+use crate::{PropertyType, Schema, Timestamp, WriteHistory};
 
 /// Decides how the ids of a dataset's rows are generated. The default is that of a new dataset.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,6 +16,8 @@ use crate::{PropertyType, Schema, Timestamp};
 pub struct IdScheme {
     /// Set if release 0.5.0 or an earlier one has written to the dataset.
     pub legacy: Option<LegacyIds>,
+    /// The hours for which that release had recorded rows.
+    legacy_times: TimeIntervals,
     /// The hashes of the names of the `string` properties that were `unknown` after any upgrade, and then read `NA` as null.
     widened_properties: BTreeSet<u64>,
 }
@@ -29,6 +32,25 @@ pub struct LegacyIds {
 }
 
 impl IdScheme {
+    /// Returns the scheme of a dataset that has `append`, and to which release 0.5.0 has made the writes of `histories`.
+    pub fn from_legacy_writes<'a>(histories: impl IntoIterator<Item = &'a WriteHistory>, append: bool) -> Self {
+        let mut legacy_times = TimeIntervals::default();
+        for history in histories {
+            history.loaded.iter_times().chain(history.live.iter_times()).for_each(|times| legacy_times.merge(times));
+        }
+        Self {
+            legacy: legacy_times.get_end().map(|until| LegacyIds { until, append }),
+            legacy_times,
+            ..Self::default()
+        }
+    }
+
+    /// Returns whether the id of a row of standard input at `timestamp` must not depend on its stream, because release 0.5.0
+    /// may have stored it so. Identical rows of two streams are then one event even with `append`.
+    pub fn omits_stream_salt(&self, timestamp: Timestamp) -> bool {
+        self.legacy.is_some_and(|legacy| !legacy.append) && self.legacy_times.contains(&(timestamp..timestamp + 1))
+    }
+
     /// Returns whether a row at `timestamp` gets the id of release 0.5.0.
     #[inline]
     pub fn is_legacy(&self, timestamp: Timestamp) -> bool {
@@ -53,12 +75,7 @@ impl IdScheme {
     /// Adds the scheme of other rows of the same dataset.
     pub fn merge(&mut self, other: &Self) {
         self.legacy = self.legacy.max(other.legacy);
+        self.legacy_times.merge(&other.legacy_times);
         self.widened_properties.extend(&other.widened_properties);
-    }
-}
-
-impl From<Option<LegacyIds>> for IdScheme {
-    fn from(legacy: Option<LegacyIds>) -> Self {
-        Self { legacy, ..Self::default() }
     }
 }

@@ -112,7 +112,7 @@ pub use timetable::Timetable;
 pub use value::Value;
 pub use view_binding::{BoundRelation, ViewBinding};
 pub use write_history::{
-    AmbiguousRows, Coverage, FileDigest, IdKind, MAX_LATENESS, PartHistory, WriteHistory, hash_event_type,
+    AmbiguousRows, Coverage, FileDigest, FileDigests, IdKind, MAX_LATENESS, PartHistory, WriteHistory, hash_event_type,
 };
 
 /// Starts the idempotency key of a load that restores a backup. Such a load has a higher limit on event types.

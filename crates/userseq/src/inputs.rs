@@ -220,7 +220,7 @@ pub fn parse_load_inputs(
 }
 
 /// Yields each batch with the index of its input.
-pub fn parse_indexed_inputs(
+fn parse_indexed_inputs(
     inputs: Vec<Input>,
     schema: Schema,
     thread_count: usize,

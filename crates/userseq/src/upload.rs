@@ -12,7 +12,7 @@ use userseq_client::ClientError;
 use userseq_client::wire::{CommitOptions, FinishedPart, LoadCommit, LoadCounts, ReadReport};
 use userseq_formats::{Input, ReadOptions};
 use userseq_loader::{Loader, StagedPart, draw_attempt, group_into_slices};
-use userseq_model::{ConflictPolicy, ErrorCode, EventBatch, Schema, prepare_standalone_rows};
+use userseq_model::{ConflictPolicy, ErrorCode, EventBatch, IdScheme, Schema, prepare_standalone_rows};
 
 use crate::inputs::{count_cores, parse_load_inputs, start_input_bar};
 use crate::progress::start_spinner;
@@ -41,19 +41,27 @@ pub struct Part {
     groups: BoxStream<'static, Result<Vec<EventBatch>>>,
     concurrency: usize,
     progress: ProgressBar,
+    /// The scheme of the generated ids that the files have, if they are an export.
+    pub id_scheme: Option<IdScheme>,
 }
 
-fn choose_concurrency(thread_count: Option<NonZeroUsize>) -> usize {
+/// Returns the number of slices that are parsed and sent at a time.
+pub fn choose_concurrency(thread_count: Option<NonZeroUsize>) -> usize {
     thread_count.map_or_else(|| count_cores().min(MAX_DEFAULT_THREAD_COUNT), usize::from)
+}
+
+/// Returns the scheme of the generated ids of `inputs`, if they are an export. All files of one export have the same.
+pub fn read_id_scheme(inputs: &[Input]) -> Result<Option<IdScheme>> {
+    Ok(inputs.first().map(Input::read_id_scheme).transpose()?.flatten())
 }
 
 impl FileArguments {
     /// Starts to parse `inputs`, and returns once the first slice is valid. Most mistakes show in the first rows, so
     /// they are reported before the cluster does any work.
     pub async fn read_part(&self, inputs: Vec<Input>, schema: &Schema) -> Result<Part> {
-        let progress = start_input_bar("Loading", &inputs);
+        let (progress, id_scheme) = (start_input_bar("Loading", &inputs), read_id_scheme(&inputs)?);
         let batches = parse_load_inputs(inputs, schema.clone(), choose_concurrency(self.threads), progress.clone());
-        Part::start(batches, self.threads, progress).await
+        Ok(Part { id_scheme, ..Part::start(batches, self.threads, progress).await? })
     }
 
     /// Like [`Self::read_part`], but reads all rows first, since they decide the columns that it returns.
@@ -73,7 +81,7 @@ impl FileArguments {
 
 impl Part {
     /// Reads `batches` until they fill a slice or end.
-    async fn start(
+    pub async fn start(
         batches: impl Iterator<Item = Result<EventBatch>> + Send + 'static,
         thread_count: Option<NonZeroUsize>,
         progress: ProgressBar,
@@ -81,7 +89,12 @@ impl Part {
         let mut groups = group_into_slices(batches).fuse().boxed();
         let first_group = groups.next().await.transpose()?;
         let concurrency = choose_concurrency(thread_count);
-        Ok(Self { groups: stream::iter(first_group.map(Ok)).chain(groups).boxed(), concurrency, progress })
+        Ok(Self {
+            groups: stream::iter(first_group.map(Ok)).chain(groups).boxed(),
+            concurrency,
+            progress,
+            id_scheme: None,
+        })
     }
 
     /// Stages every slice and then, if `before_finishing` succeeds, adds them to the load as part `number`.
@@ -118,7 +131,9 @@ impl Part {
             )
             .await;
         self.progress.finish_and_clear();
-        Ok(ReadReport { outcome: staged_part?, rounded_value_count })
+        let mut staged_part = staged_part?;
+        staged_part.history.id_scheme = self.id_scheme.map(Box::new);
+        Ok(ReadReport { outcome: staged_part, rounded_value_count })
     }
 }
 

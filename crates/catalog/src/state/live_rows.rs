@@ -1,15 +1,15 @@
 //! Checks the rows of a live batch against its dataset, and adds them to the [`WriteHistory`], in the command that commits them.
 //!
 //! Invariant: what the entry node knew of the dataset decides nothing. A batch that it has read under another key or other parse
-//! settings is void, and so is one that starts a feed beside loaded rows that it may repeat. A batch of a file is void beside any
-//! rows that it may repeat.
+//! settings is void, and so is one that starts a feed beside loaded rows that it may repeat. A batch of files is void if they
+//! [need a load](super::ingested_files).
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use userseq_model::{
-    Coverage, Error, EventBatch, MAX_LATENESS, ParseSettings, Timestamp, WriteHistory, create_ambiguity_error,
-    describe_ambiguity,
+    Coverage, Error, ErrorCode, EventBatch, FileDigests, MAX_LATENESS, ParseSettings, Timestamp, WriteHistory,
+    create_ambiguity_error, describe_ambiguity,
 };
 
 use super::write_histories::describe_respelling;
@@ -39,35 +39,39 @@ pub struct LiveRows {
     has_key: bool,
     /// The stored settings on which their values depend, if there are any.
     pub settings: Option<Box<ParseSettings>>,
-    /// Whether they are from a file, and so do not count as a feed.
-    is_from_file: bool,
+    /// The files that they are all rows of, unless they are from a feed.
+    files: Option<FileDigests>,
     /// Their greatest timestamp, if any has a [float id](EventBatch::has_float_ids).
     latest_float_id_time: Option<Timestamp>,
 }
 
 impl LiveRows {
-    /// Describes `batches`, which were read for `dataset`.
-    pub fn from_batches(dataset: &Dataset, batches: &[EventBatch], is_from_file: bool) -> Result<Self, Error> {
+    /// Describes `batches`, which were read for `dataset`, and are all rows of `files` if that is set.
+    pub fn from_batches(dataset: &Dataset, batches: &[EventBatch], files: Option<FileDigests>) -> Result<Self, Error> {
         let (key, settings) = (&dataset.identity.key, EventBatch::join_parse_settings(batches)?);
         let find_latest_time = || batches.iter().flat_map(|batch| &batch.timestamps).max().copied();
         Ok(Self {
             coverage: Coverage::from_batches(batches, key),
             has_key: !key.is_empty(),
             settings: (!settings.is_empty()).then(|| settings.into()),
-            is_from_file,
+            files,
             latest_float_id_time: batches.iter().any(EventBatch::has_float_ids).then(find_latest_time).flatten(),
         })
     }
 
     /// Adds the rows of `other` if they were read in the same way, and returns whether they were.
     pub fn try_merge(&mut self, other: &Self) -> bool {
-        let is_equal =
-            (self.has_key, &self.settings, self.is_from_file) == (other.has_key, &other.settings, other.is_from_file);
+        let is_equal = (self.has_key, &self.settings, &self.files) == (other.has_key, &other.settings, &other.files);
         if is_equal {
             self.coverage.merge(&other.coverage);
             self.latest_float_id_time = self.latest_float_id_time.max(other.latest_float_id_time);
         }
         is_equal
+    }
+
+    /// Returns whether they are from a feed, and not from files.
+    pub fn is_from_feed(&self) -> bool {
+        self.files.is_none()
     }
 
     fn is_stale(&self, dataset: &Dataset) -> bool {
@@ -95,45 +99,36 @@ impl CatalogState {
         let (Ok(dataset), Some(writes)) = (self.get_dataset_by_id(dataset_id), self.find_writes(dataset_id)) else {
             return false;
         };
-        let has_rows = |history: &WriteHistory| {
-            if rows.is_from_file { &history.loaded } else { &history.live }.covers(&rows.coverage)
-        };
-        !rows.is_stale(dataset)
+        let has_rows = |history: &WriteHistory| history.live.covers(&rows.coverage);
+        rows.is_from_feed()
+            && !rows.is_stale(dataset)
             && has_rows(&writes.history)
-            && match rows.is_from_file {
-                true => self.check_live_rows(dataset, rows, []).is_ok(),
-                false => self.has_recent_feed(dataset_id, FEED_TIME_PRECISION),
-            }
+            && self.has_recent_feed(dataset_id, FEED_TIME_PRECISION)
             && self.find_loaded_overlap_end(dataset, &rows.coverage) <= dataset.get_loaded_until()
             && self.iter_open_replacements(dataset_id).all(|(_, replacement)| has_rows(&replacement.later_writes))
     }
 
-    /// Fails if `rows` may repeat stored rows, and are from a file or would start a feed. `type_names` serve the message.
+    /// Fails if `rows` are from files that need a load, or would start a feed that may repeat stored rows. `type_names` serve the message.
     pub fn check_live_rows<'a>(
         &self,
         dataset: &Dataset,
         rows: &LiveRows,
         type_names: impl IntoIterator<Item = &'a str>,
     ) -> Result<(), Error> {
-        if dataset.identity.append {
+        if let Some(files) = &rows.files {
+            return self.find_reason_for_load(dataset, &rows.coverage, files).map_or(Ok(()), |reason| {
+                Err(Error::new(ErrorCode::AmbiguousIdentity, format!("this batch must be sent as a load: {reason}")))
+            });
+        }
+        if dataset.identity.append || self.has_running_feed(dataset.id) {
             return Ok(());
         }
-        let history = self.get_write_history(dataset.id);
-        if let Some(end) = history.respelled_until.filter(|_| !self.has_running_feed(dataset.id))
+        if let Some(end) = self.get_write_history(dataset.id).respelled_until
             && rows.latest_float_id_time.is_some_and(|time| time < end)
         {
             return Err(create_ambiguity_error(&dataset.name, describe_respelling(end)));
         }
-        if !rows.is_from_file {
-            return self.check_first_batch(dataset, &rows.coverage, type_names);
-        }
-        let Some(stored_rows) = history.find_rows_ambiguous_with_file(&rows.coverage) else { return Ok(()) };
-        let problem = format!(
-            "this file may repeat the {} that were written while it was read or sent: one side has rows without an event_id. \
-             Repeat the command, which then checks the file as one load",
-            stored_rows.describe(type_names)
-        );
-        Err(create_ambiguity_error(&dataset.name, problem))
+        self.check_first_batch(dataset, &rows.coverage, type_names)
     }
 
     /// Fails if live rows with `coverage` may repeat loaded ones, unless a feed is running.
@@ -179,8 +174,10 @@ impl CatalogState {
     /// Adds `rows`, which are about to commit, to the history of their dataset.
     pub(super) fn record_live_rows(&mut self, dataset_id: DatasetId, rows: &LiveRows) {
         if !self.has_live_rows(dataset_id, rows) {
-            let mut history = WriteHistory::default();
-            if rows.is_from_file { &mut history.loaded } else { &mut history.live }.merge(&rows.coverage);
+            let history = match &rows.files {
+                Some(files) => self.get_write_history(dataset_id).describe_batch_of_files(&rows.coverage, files),
+                None => WriteHistory { live: rows.coverage.clone(), ..WriteHistory::default() },
+            };
             self.extend_history(dataset_id, &history);
             self.extend_open_replacements(dataset_id, &history);
         }
@@ -189,7 +186,7 @@ impl CatalogState {
     /// Returns the warning of a dataset whose running feed has reached the times of loaded rows. This state may lack `new_rows`.
     pub fn describe_feed_overlap(&self, dataset: &Dataset, new_rows: Option<&LiveRows>) -> Option<String> {
         let history = &self.find_writes(dataset.id).filter(|_| !dataset.identity.append)?.history;
-        let new_coverage = new_rows.filter(|rows| !rows.is_from_file).map(|rows| &rows.coverage);
+        let new_coverage = new_rows.filter(|rows| rows.is_from_feed()).map(|rows| &rows.coverage);
         let mut coverages = std::iter::once(&history.live).chain(new_coverage);
         let problem = format!(
             "some {} may count twice if their values differ: they came both from a feed and from files, and one side has rows \

@@ -326,7 +326,8 @@ impl NewSegment {
                 if recorded_indexes.is_empty() {
                     // The rules change at a gap, which cannot lie within the segment.
                     let later_indexes = BTreeSet::from_iter(self.batches[index..].iter().map(|batch| batch.rows_index));
-                    for rows in later_indexes.into_iter().filter_map(|index| self.rows.get(index?)) {
+                    let later_rows = later_indexes.into_iter().filter_map(|index| self.rows.get(index?));
+                    for rows in later_rows.filter(|rows| rows.is_from_feed()) {
                         state.raise_loaded_until(dataset_id, &rows.coverage)?;
                     }
                 }

@@ -21,6 +21,7 @@ mod epochs;
 mod event_types;
 mod groups;
 mod idempotency;
+mod ingested_files;
 mod invariants;
 mod live_rows;
 mod load_inputs;

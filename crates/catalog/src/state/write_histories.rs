@@ -24,8 +24,7 @@ use super::{
 };
 use crate::Rejection;
 
-/// It names the command, since `userseq ingest` gets the same refusals and lacks the option.
-const REREAD_OPTION: &str = "`userseq load --allow-reread` (allow_reread in HTTP)";
+const REREAD_OPTION: &str = "--allow-reread (allow_reread in HTTP)";
 
 /// The committed writes of a dataset.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,7 +67,7 @@ pub struct LoadProbe {
 }
 
 impl Load {
-    fn iter_part_histories(&self) -> impl Iterator<Item = &Arc<WriteHistory>> {
+    pub(super) fn iter_part_histories(&self) -> impl Iterator<Item = &Arc<WriteHistory>> {
         self.parts.iter().filter_map(|(number, part)| self.part_histories.get(&(*number, part.attempt)))
     }
 
@@ -122,7 +121,7 @@ impl CatalogState {
             history.remove_range(&replacement.range, None);
             history.merge(&replacement.later_writes);
         }
-        if let Some(digest) = history.find_changed_file(load_history) {
+        if let Some(digest) = history.find_changed_file(&load_history.files) {
             // A generated id is a rank among the ties that were read, so another reading may give it to another row.
             let may_overwrite = check.replaces_events && load_history.loaded.has_generated_ids();
             if may_overwrite || !check.allows_reread {
@@ -208,11 +207,20 @@ impl CatalogState {
             && self.get_load_dataset(load).is_ok_and(|dataset| !dataset.identity.key.is_empty())
     }
 
+    /// Returns whether rows of the sealed `load` may be exported events without the key that they have in the dataset. Their
+    /// generated ids do not show that, since a load by key may have replaced those.
+    pub fn may_omit_stored_keys(&self, load: &Load) -> bool {
+        let history = self.get_write_history(load.dataset_id);
+        let mut parts = load.iter_part_histories().filter(|part| part.omits_key);
+        parts.any(|part| part.loaded.may_lack_key_of(&history.loaded) || part.loaded.may_lack_key_of(&history.live))
+    }
+
     /// Checks a load that is about to commit, and adds it to the history of its dataset.
     pub(super) fn commit_load_history(&mut self, load_id: LoadId, check: &OverlapCheck) -> Result<(), Rejection> {
         let load = self.get_load(load_id)?.clone();
         let (dataset, mut history) = (self.get_dataset_by_id(load.dataset_id)?.clone(), load.merge_part_histories());
         check_null_directories(&std::mem::take(&mut history.null_directories))?;
+        history.omits_key = false;
         let needs_key = std::mem::take(&mut history.precedes_key) && !dataset.identity.key.is_empty();
         if let Some(probe) = check.probe.as_ref().filter(|_| needs_key) {
             history.apply_key(&probe.keyless_rows);

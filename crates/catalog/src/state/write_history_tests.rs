@@ -49,7 +49,7 @@ impl Fixture {
     }
 
     fn describe_rows(&self, days: impl IntoIterator<Item = i64>) -> LiveRows {
-        LiveRows::from_batches(&self.get_dataset(), &[create_batch(days, true)], false).unwrap()
+        LiveRows::from_batches(&self.get_dataset(), &[create_batch(days, true)], None).unwrap()
     }
 
     /// Returns the commit of a segment with one batch for each of `rows`.
@@ -201,4 +201,36 @@ fn a_commit_is_stale_after_a_change_of_append_or_a_deletion_of_its_times() {
     };
     assert!(is_stale_after(|fixture| fixture.commit_load(WriteHistory::default(), Some(0))));
     assert!(!is_stale_after(|fixture| fixture.commit_load(WriteHistory::default(), Some(1))));
+}
+
+impl Fixture {
+    /// Returns whether a live batch commits that has the file `name`, read as clicks with ids on `days`.
+    fn is_file_accepted(&mut self, name: &str, days: impl IntoIterator<Item = i64>) -> bool {
+        let mut batches = [create_batch(days, true)];
+        batches[0].assign_source(SourceId::from_file_parts(&[name.as_bytes()]), &mut 0);
+        let files = PartHistory::from_batches(&batches, &DeclaredKey::default()).finish().files;
+        let rows = LiveRows::from_batches(&self.get_dataset(), &batches, Some(files)).unwrap();
+        self.commit_rows(&[rows]) != [AMBIGUOUS_ROWS]
+    }
+}
+
+#[test]
+fn a_batch_of_a_file_is_void_between_the_probe_and_the_commit_of_a_load_without_ids() {
+    let mut fixture = Fixture::new();
+    let commit = fixture.probe_load(create_file_history([0]), None);
+    assert_eq!([("a", 0), ("b", 1)].map(|(name, day)| fixture.is_file_accepted(name, [day])), [false, true]);
+    fixture.state.apply(&AbortLoad { load_id: commit.load_id }).unwrap();
+    assert!(fixture.is_file_accepted("a", [0]));
+}
+
+#[test]
+fn batches_of_files_are_checked_against_known_files_and_displace_no_loaded_one() {
+    let mut fixture = Fixture::new();
+    let mut batch = create_batch([0], true);
+    batch.assign_source(SourceId::from_file_parts(&[b"loaded"]), &mut 0);
+    fixture.commit_load(PartHistory::from_batches(&[batch], &DeclaredKey::default()).finish(), None);
+    assert!(fixture.is_file_accepted("loaded", [0]));
+    assert!((1..=10_001).all(|day| fixture.is_file_accepted(&day.to_string(), [day])));
+    assert!(fixture.state.get_write_history(fixture.get_dataset().id).files.len() <= 1_001);
+    assert_eq!(["loaded", "10001", "new"].map(|name| fixture.is_file_accepted(name, [5])), [false, false, true]);
 }

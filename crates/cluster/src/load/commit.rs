@@ -141,7 +141,7 @@ async fn propose_commit<F: Future<Output = Result<()>>>(
     let dataset = state.get_load_dataset(load)?;
     let mut probed_sequence = summaries.iter().map(|summary| summary.counted_sequence).min().unwrap_or_default();
     if !load.is_restore() || state.get_write_history(dataset.id) != Arc::default() {
-        check_overlaps(&dataset, &summaries, options.allows_reread)?;
+        check_overlaps(&dataset, &summaries, options.allows_reread, state.may_omit_stored_keys(load))?;
     } else {
         probed_sequence = probed_sequence.min(state.last_sequence);
     }
@@ -186,8 +186,14 @@ async fn propose_commit<F: Future<Output = Result<()>>>(
     }
 }
 
-/// Fails if the replicas have found rows of a load that may repeat stored events of `dataset`.
-fn check_overlaps(dataset: &Dataset, summaries: &[&PreparationSummary], allows_reread: bool) -> Result<()> {
+/// Fails if the replicas have found rows of a load that may repeat stored events of `dataset`. For `may_omit_keys`, see
+/// [`CatalogState::may_omit_stored_keys`].
+fn check_overlaps(
+    dataset: &Dataset,
+    summaries: &[&PreparationSummary],
+    allows_reread: bool,
+    may_omit_keys: bool,
+) -> Result<()> {
     let mut overlaps = Overlaps::default();
     summaries.iter().for_each(|summary| overlaps.add(summary.overlaps.clone()));
     if let Some(example) = overlaps.partial_key_example {
@@ -210,6 +216,15 @@ fn check_overlaps(dataset: &Dataset, summaries: &[&PreparationSummary], allows_r
              key. If the file was written before, repeat the command and the options that wrote it, or replace its events \
              with `userseq load {} FILE --replace-from TIME --replace-to TIME`",
             dataset.name
+        );
+        return Err(Error::new(ErrorCode::AmbiguousIdentity, message));
+    }
+    if let Some(example) = overlaps.example.as_ref().filter(|_| may_omit_keys) {
+        let message = format!(
+            "{example} may count twice: the row has the _generated_id of an export but not the key {:?}, which a stored event of \
+             that user, timestamp and type may have. Export again, and include the columns of the dataset's key. If the rows \
+             are other events, drop their ids with --rename _generated_id=",
+            dataset.identity.key.get_names()
         );
         return Err(Error::new(ErrorCode::AmbiguousIdentity, message));
     }

@@ -20,6 +20,8 @@ pub(crate) use parquet::ParquetFile;
 pub(crate) const EVENT_ORDER_KEY: &str = "userseq.event_order";
 /// The same for its dataset's declarations of identity, if it has any.
 pub(crate) const IDENTITY_KEY: &str = "userseq.identity";
+/// The key of the schema metadata in which an export with generated ids has its dataset's `IdScheme`, as JSON.
+pub(crate) const ID_SCHEME_KEY: &str = "userseq.id_scheme";
 /// The key of the schema metadata in which a written file keeps its dataset's parse settings, for a dataset that it creates.
 pub(crate) const DATASET_SETTINGS_KEY: &str = "userseq.parsing";
 /// The key of the schema metadata in which a live batch has the parse settings that its values depend on.

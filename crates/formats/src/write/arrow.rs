@@ -15,13 +15,14 @@ use parquet::arrow::ArrowWriter;
 use parquet::basic::{Compression, ZstdLevel};
 use parquet::file::properties::WriterProperties;
 use userseq_model::{
-    Amount, DictionaryColumn, EventBatch, Id, IdColumn, IdentityDeclaration, ParseSettings, PropertyColumn,
+    Amount, DictionaryColumn, EventBatch, Id, IdColumn, IdScheme, IdentityDeclaration, ParseSettings, PropertyColumn,
     PropertyType, Schema,
 };
 
 use super::WriteOptions;
 use crate::arrow::{
-    DATASET_SETTINGS_KEY, EVENT_ORDER_KEY, IDENTITY_KEY, USED_SETTINGS_KEY, get_dictionary_type, infer_property_type,
+    DATASET_SETTINGS_KEY, EVENT_ORDER_KEY, ID_SCHEME_KEY, IDENTITY_KEY, USED_SETTINGS_KEY, get_dictionary_type,
+    infer_property_type,
 };
 use crate::names::Reserved;
 use crate::{Error, Format, Result};
@@ -132,6 +133,12 @@ impl RecordBatchEncoder {
     pub(super) fn record_identity(&mut self, identity: &IdentityDeclaration) {
         let json = serde_json::json!(identity).to_string();
         Arc::make_mut(&mut self.arrow_schema).metadata.insert(IDENTITY_KEY.to_owned(), json);
+    }
+
+    /// Adds the `scheme` under which the dataset has generated ids to the metadata.
+    pub(super) fn record_id_scheme(&mut self, scheme: &IdScheme) {
+        let json = serde_json::json!(scheme).to_string();
+        Arc::make_mut(&mut self.arrow_schema).metadata.insert(ID_SCHEME_KEY.to_owned(), json);
     }
 
     pub(super) fn arrow_schema(&self) -> SchemaRef {

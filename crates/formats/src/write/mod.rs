@@ -6,7 +6,7 @@ mod text;
 
 use std::io::Write;
 
-use userseq_model::{EventBatch, Id, IdentityDeclaration, Schema, TextColumn};
+use userseq_model::{EventBatch, Id, IdScheme, IdentityDeclaration, Schema, TextColumn};
 
 use self::arrow::{BinaryWriter, RecordBatchEncoder};
 pub use self::rows::RowWriter;
@@ -31,15 +31,16 @@ enum Encoder<W: Write + Send> {
 impl<W: Write + Send> EventWriter<W> {
     /// Writes the header of `format` to `output`, which needs no buffering.
     pub fn new(output: W, format: Format, schema: &Schema, options: WriteOptions) -> Result<Self> {
-        Self::with_identity(output, format, schema, &IdentityDeclaration::default(), options)
+        Self::with_identity(output, format, schema, (&IdentityDeclaration::default(), &IdScheme::default()), options)
     }
 
-    /// Like [`Self::new`]. Parquet and Arrow record `identity`, unless `schema` lacks a property of its key.
+    /// Like [`Self::new`]. Parquet and Arrow record `identity`, unless `schema` lacks a property of its key, and the
+    /// `scheme` of any generated ids.
     pub fn with_identity(
         output: W,
         format: Format,
         schema: &Schema,
-        identity: &IdentityDeclaration,
+        (identity, scheme): (&IdentityDeclaration, &IdScheme),
         options: WriteOptions,
     ) -> Result<Self> {
         Ok(Self(match format {
@@ -49,6 +50,9 @@ impl<W: Write + Send> EventWriter<W> {
                     && identity.key.get_names().iter().all(|name| schema.find_property(name).is_some())
                 {
                     encoder.record_identity(identity);
+                }
+                if options.occurrence_column && *scheme != IdScheme::default() {
+                    encoder.record_id_scheme(scheme);
                 }
                 let writer = BinaryWriter::new(output, format, encoder.arrow_schema())?;
                 Encoder::Binary(encoder, writer)

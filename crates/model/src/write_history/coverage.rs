@@ -155,7 +155,8 @@ impl Coverage {
         !(self.has_generated_ids() || (self.has_kind(IdKind::EventId) && self.has_kind(IdKind::Key)))
     }
 
-    fn has_kind(&self, kind: IdKind) -> bool {
+    /// Returns whether a row may be of `kind`.
+    pub fn has_kind(&self, kind: IdKind) -> bool {
         self.0.values().any(|entry| !entry.0[kind as usize].is_empty())
     }
 
@@ -213,7 +214,7 @@ impl Coverage {
     /// Returns whether a row may lie in `range`.
     pub fn overlaps_range(&self, range: &Range<Timestamp>) -> bool {
         let other = TimeIntervals::from(vec![(range.start, range.end)]);
-        self.0.values().flat_map(|entry| &entry.0).any(|times| times.find_nearby_interval(&other, 0).is_some())
+        self.iter_times().any(|times| times.find_nearby_interval(&other, 0).is_some())
     }
 
     /// Returns rows that are less than `distance` from a row of `other` of their type, and whose ids cannot be compared.
@@ -221,14 +222,34 @@ impl Coverage {
         self.find_nearby_rows(other, distance, IdKind::is_comparable_to)
     }
 
+    /// Returns whether it shares an hour of a type with `other` in which two rows may share no kind of id.
+    /// Unlike [`Self::find_ambiguous_rows`], it does not trust [`IdKind::Assumed`].
+    pub fn may_lack_common_id(&self, other: &Self) -> bool {
+        let has_common_id =
+            |kind: IdKind, other| kind.is_comparable_to(other) && ![kind, other].contains(&IdKind::Assumed);
+        self.find_nearby_rows(other, 0, has_common_id).is_some()
+    }
+
+    /// Returns whether a row without an id or key shares an hour and a type with a row of `other` that has the key.
+    pub fn may_lack_key_of(&self, other: &Self) -> bool {
+        use IdKind::*;
+        let is_unrelated = |kind, other| !matches!((kind, other), (Generated, Key | Assumed | KeyAndEventId));
+        self.find_nearby_rows(other, 0, is_unrelated).is_some()
+    }
+
     /// Returns the earlier of the ends of the two, if they share an hour of a type in which one may lack the other's id.
     pub fn find_overlap_end(&self, other: &Self) -> Option<Timestamp> {
         other.find_nearby_rows(self, 0, IdKind::has_identity_of).and_then(|_| self.get_end().min(other.get_end()))
     }
 
+    /// Returns the times of each type and kind.
+    pub(crate) fn iter_times(&self) -> impl Iterator<Item = &TimeIntervals> {
+        self.0.values().flat_map(|entry| &entry.0)
+    }
+
     /// Returns a time after all rows.
     pub fn get_end(&self) -> Option<Timestamp> {
-        self.0.values().flat_map(|entry| &entry.0).filter_map(TimeIntervals::get_end).max()
+        self.iter_times().filter_map(TimeIntervals::get_end).max()
     }
 
     fn find_nearby_rows(

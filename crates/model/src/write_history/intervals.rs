@@ -11,7 +11,7 @@ const MAX_INTERVAL_COUNT: usize = 32;
 /// Sorted intervals that do not touch. Beyond [`MAX_INTERVAL_COUNT`], the two nearest are joined, so the set only grows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Vec<(Timestamp, Timestamp)>", into = "Vec<(Timestamp, Timestamp)>")]
-pub(super) struct TimeIntervals(Vec<Range<Timestamp>>);
+pub(crate) struct TimeIntervals(Vec<Range<Timestamp>>);
 
 impl TimeIntervals {
     pub fn is_empty(&self) -> bool {

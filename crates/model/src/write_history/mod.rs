@@ -6,6 +6,7 @@ mod coverage;
 mod intervals;
 mod split;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -13,29 +14,35 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::coverage::{AmbiguousRows, Coverage, IdKind, hash_event_type};
-use crate::{DeclaredKey, EventBatch, IdScheme, LegacyIds, MICROS_PER_DAY, SourceId, Timestamp};
+pub(crate) use self::intervals::TimeIntervals;
+use crate::{DeclaredKey, EventBatch, IdScheme, MICROS_PER_DAY, SourceId, Timestamp};
 
 /// A feed's events may be this late, so a file within this distance of its times may have the same events.
 pub const MAX_LATENESS: i64 = 2 * MICROS_PER_DAY;
 /// Beyond this number, the files with the oldest events are forgotten.
 const MAX_FILE_COUNT: usize = 10_000;
+/// The same for the files of live batches, which are counted apart so that a feed of them displaces no file of a load.
+const MAX_BATCHED_FILE_COUNT: usize = 1_000;
+
+/// What each of some files was read as.
+pub type FileDigests = BTreeMap<SourceId, FileDigest>;
 
 /// The writes of a dataset, of a load or of a part.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteHistory {
-    /// The rows of bulk loads, and of the files that `userseq ingest` has sent as live batches.
+    /// The rows of bulk loads, and of the files that `userseq ingest` has sent as a live batch.
     pub loaded: Coverage,
     /// The rows of the other live batches.
     pub live: Coverage,
     /// What each file was read as.
-    pub files: BTreeMap<SourceId, FileDigest>,
+    pub files: FileDigests,
     /// Before this time, a release up to 0.3.0 may have stored an id such as `101.0` in another spelling.
     #[serde(default)]
     pub respelled_until: Option<Timestamp>,
     /// The earliest time in the loaded batches that have [such ids](EventBatch::has_float_ids).
     #[serde(default)]
     pub first_float_id_time: Option<Timestamp>,
-    /// Only in a reply, a backup and its restore: that of the dataset. Releases up to 0.5.0 saved none.
+    /// Only in a reply, a backup, its restore and the load of an export: that of the dataset. Releases up to 0.5.0 saved none.
     #[serde(default)]
     pub id_scheme: Option<Box<IdScheme>>,
     /// Only in an uncommitted load: each name that has a directory `name=NULL` or Hive's marker, and whether `NULL` is text.
@@ -44,6 +51,9 @@ pub struct WriteHistory {
     /// Only in an uncommitted load: whether some of `loaded` was computed while the dataset had no key.
     #[serde(default)]
     pub precedes_key: bool,
+    /// Only in an uncommitted load: whether a file has the generated ids of an export, but lacks a column of the key.
+    #[serde(default)]
+    pub omits_key: bool,
     /// Only in a backup and its restore: see [`IdentityRules::loaded_until`](crate::IdentityRules::loaded_until).
     #[serde(default)]
     pub loaded_until: Option<Timestamp>,
@@ -62,6 +72,9 @@ pub struct FileDigest {
     row_number_checksum: Option<u64>,
     /// The times of the rows.
     pub range: Range<Timestamp>,
+    /// Whether only live batches have committed the file.
+    #[serde(default)]
+    is_batched: bool,
 }
 
 impl FileDigest {
@@ -73,10 +86,10 @@ impl FileDigest {
         };
         let range = *batch.timestamps.iter().min()?..batch.timestamps.iter().max()? + 1;
         let checksum = (0..batch.len()).map(hash_row).fold(0, u64::wrapping_add);
-        Some(Self { checksum, row_number_checksum: batch.row_number_checksum, range })
+        Some(Self { checksum, row_number_checksum: batch.row_number_checksum, range, is_batched: false })
     }
 
-    fn add(&mut self, Self { checksum, row_number_checksum, range }: &Self) {
+    fn add(&mut self, Self { checksum, row_number_checksum, range, .. }: &Self) {
         self.row_number_checksum =
             self.row_number_checksum.into_iter().chain(*row_number_checksum).reduce(u64::wrapping_add);
         self.checksum = self.checksum.wrapping_add(*checksum);
@@ -101,14 +114,31 @@ impl WriteHistory {
         self.respelled_until = self.respelled_until.max(other.respelled_until);
         self.loaded_until = self.loaded_until.max(other.loaded_until);
         self.precedes_key |= other.precedes_key;
+        self.omits_key |= other.omits_key;
         self.has_running_feed = self.has_running_feed.max(other.has_running_feed);
         self.first_float_id_time = self.first_float_id_time.into_iter().chain(other.first_float_id_time).min();
-        if self.files.len() > MAX_FILE_COUNT {
-            let mut files = Vec::from_iter(std::mem::take(&mut self.files));
-            files.sort_by_key(|(_, digest)| std::cmp::Reverse(digest.range.end));
-            // Removing a tenth at once makes a sequence of merges take linear time.
-            self.files = files.into_iter().take(MAX_FILE_COUNT - MAX_FILE_COUNT / 10).collect();
+        if !other.files.is_empty() {
+            self.evict_files(false, MAX_FILE_COUNT);
+            self.evict_files(true, MAX_BATCHED_FILE_COUNT);
         }
+    }
+
+    /// Forgets those with the oldest events, if more than `max_count` files have `is_batched`.
+    fn evict_files(&mut self, is_batched: bool, max_count: usize) {
+        let files = self.files.iter().filter(|(_, digest)| digest.is_batched == is_batched);
+        if self.files.len() > max_count && files.clone().count() > max_count {
+            let mut files = Vec::from_iter(files.map(|(source, digest)| (Reverse(digest.range.end), *source)));
+            files.sort_unstable();
+            // Removing a tenth at once makes the sorts of a sequence of merges rare.
+            files[max_count - max_count / 10..].iter().for_each(|(_, source)| _ = self.files.remove(source));
+        }
+    }
+
+    /// Returns what a live batch adds to this history, if it has all rows of `files` and those have `coverage`.
+    pub fn describe_batch_of_files(&self, coverage: &Coverage, files: &FileDigests) -> Self {
+        let new_files = files.iter().filter(|(source, _)| !self.files.contains_key(source));
+        let files = new_files.map(|(source, digest)| (*source, FileDigest { is_batched: true, ..digest.clone() }));
+        Self { loaded: coverage.clone(), files: files.collect(), ..Self::default() }
     }
 
     /// Forgets the rows in `range` that have one of `type_names`, or else any type.
@@ -122,21 +152,12 @@ impl WriteHistory {
 
     /// Returns the scheme of the dataset that has `append` and this history in its backup.
     pub fn infer_id_scheme(&self, append: bool) -> Box<IdScheme> {
-        let until = self.loaded.get_end().max(self.live.get_end());
-        self.id_scheme.clone().unwrap_or_else(|| Box::new(until.map(|until| LegacyIds { until, append }).into()))
+        self.id_scheme.clone().unwrap_or_else(|| Box::new(IdScheme::from_legacy_writes([self], append)))
     }
 
-    /// Returns the digest of a file that `other` has read as other rows, users, times or types.
-    pub fn find_changed_file(&self, other: &Self) -> Option<&FileDigest> {
-        other
-            .files
-            .iter()
-            .find_map(|(source, digest)| self.files.get(source).filter(|known| known.differs_from(digest)))
-    }
-
-    /// Returns rows that those of a file, which has `coverage`, may repeat under other ids. Only a load is checked against them.
-    pub fn find_rows_ambiguous_with_file(&self, coverage: &Coverage) -> Option<AmbiguousRows> {
-        self.loaded.find_ambiguous_rows(coverage, 0).or_else(|| self.live.find_ambiguous_rows(coverage, MAX_LATENESS))
+    /// Returns the digest of one of `files` that was read as other rows, users, times or types before.
+    pub fn find_changed_file(&self, files: &FileDigests) -> Option<&FileDigest> {
+        files.iter().find_map(|(source, digest)| self.files.get(source).filter(|known| known.differs_from(digest)))
     }
 
     /// Returns the `loaded_until` for a restored part that has the rows `restored`, if this is the history in its backup. The rows
@@ -160,11 +181,18 @@ impl WriteHistory {
     }
 }
 
+/// Returns whether the file of `batch` has given a row its generated id, and lacks a column of `key`.
+fn is_export_without_key(batch: &EventBatch, key: &DeclaredKey) -> bool {
+    batch.event_ids.generated_ids.iter().any(|id| !id.is_position())
+        && key.get_names().iter().any(|name| !batch.list_file_columns().contains(name.as_str()))
+}
+
 /// Builds the history of a part of a load from its slices, in any order.
 #[derive(Debug, Default)]
 pub struct PartHistory {
     loaded: Coverage,
     precedes_key: bool,
+    omits_key: bool,
     first_float_id_time: Option<Timestamp>,
     /// By [`EventBatch::source_position`], so that a second copy of a file changes nothing.
     digests: BTreeMap<(SourceId, u64), FileDigest>,
@@ -177,13 +205,15 @@ impl PartHistory {
         let float_id_times = batches.iter().filter(|batch| batch.has_float_ids()).flat_map(|batch| &batch.timestamps);
         let first_float_id_time = float_id_times.min().copied();
         let (loaded, precedes_key) = (Coverage::from_batches(batches, key), key.is_empty());
-        Self { loaded, precedes_key, first_float_id_time, digests: digests.collect() }
+        let omits_key = batches.iter().any(|batch| is_export_without_key(batch, key));
+        Self { loaded, precedes_key, omits_key, first_float_id_time, digests: digests.collect() }
     }
 
     /// Adds the slices of `other`.
     pub fn merge(&mut self, other: Self) {
         self.loaded.merge(&other.loaded);
         self.precedes_key |= other.precedes_key;
+        self.omits_key |= other.omits_key;
         self.first_float_id_time = self.first_float_id_time.into_iter().chain(other.first_float_id_time).min();
         self.digests.extend(other.digests);
     }
@@ -197,6 +227,7 @@ impl PartHistory {
         WriteHistory {
             loaded: self.loaded,
             precedes_key: self.precedes_key,
+            omits_key: self.omits_key,
             files,
             first_float_id_time: self.first_float_id_time,
             ..WriteHistory::default()

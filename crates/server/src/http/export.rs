@@ -138,8 +138,14 @@ async fn export_content(
         (api.node.get_dataset(&access.name).await?, WriteOptions { occurrence_column: generated_ids });
     let key = DeclaredKey::new(dataset.identity.key.get_names().iter().map(|name| schema.get_current_name(name)));
     let identity = IdentityDeclaration { key, ..dataset.identity };
-    let writer = EventWriter::with_identity(output.clone(), format, &schema.apply_renames(), &identity, options)
-        .map_err(Error::from)?;
+    let writer = EventWriter::with_identity(
+        output.clone(),
+        format,
+        &schema.apply_renames(),
+        (&identity, &dataset.id_scheme),
+        options,
+    )
+    .map_err(Error::from)?;
     Ok(stream_export(api, export, format, FileWriter::Events(writer, schema), output))
 }
 

@@ -2,10 +2,9 @@
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::HeaderMap;
 use serde::Deserialize;
-use userseq_api::{OFFSETS_HEADER, Offsets, SourceList};
-use userseq_model::{Error, OffsetUpdate, Result, Sequence};
+use userseq_api::{Offsets, SourceList};
+use userseq_model::Sequence;
 use utoipa::IntoParams;
 
 use super::ApiState;
@@ -57,9 +56,4 @@ pub(super) async fn get_offsets(
     let name = access.authorize(Role::Read)?;
     let state = api.node.catalog().read_linearizable().await?;
     Ok(Json(Offsets { offsets: state.get_offsets(state.get_dataset(name)?.id, &source).into_iter().collect() }))
-}
-
-pub(super) fn parse_offsets_header(headers: &HeaderMap) -> Result<Option<OffsetUpdate>> {
-    let update = headers.get(OFFSETS_HEADER).map(|value| serde_json::from_slice(value.as_bytes())).transpose();
-    update.map_err(|error| Error::invalid_request(format!("invalid header {OFFSETS_HEADER}: {error}")))
 }

@@ -8,8 +8,8 @@ use userseq_catalog::Dataset;
 use userseq_cluster::BatchKey;
 use userseq_formats::{Body, Format};
 use userseq_model::{
-    DateLabels, ErrorCode, EventBatch, FloatLabels, OffsetUpdate, ParseOptions, Principal, PropertyType, Result, Role,
-    count_conflicts,
+    DateLabels, ErrorCode, EventBatch, FileDigests, FloatLabels, OffsetUpdate, ParseOptions, Principal, PropertyType,
+    Result, Role, count_conflicts,
 };
 use userseq_runtime::JobPriority;
 
@@ -28,8 +28,8 @@ pub struct BatchRequest {
     pub adds_columns: bool,
     /// Overrides the dataset's parse settings.
     pub parse_options: ParseOptions,
-    /// Whether the rows are recorded as a file's, and do not count as a feed.
-    pub is_from_file: bool,
+    /// The files that the batch has all rows of. It then does not count as a feed, and is refused if they need a load.
+    pub files: Option<FileDigests>,
 }
 
 /// A request, and its body.
@@ -83,7 +83,7 @@ impl WriteService {
         batch: &LiveBatch,
     ) -> Result<ReadReport<Commit>> {
         let mut ticket = self.node.issue_ingest_ticket()?;
-        ticket.is_from_file = batch.request.is_from_file;
+        ticket.files = batch.request.files.clone();
         let (body, key, mut reply) =
             self.parse_batch(Arc::clone(&extended_dataset), batch, batch.request.parse_options).await?;
         let Dataset { name, identity, schema, .. } = &*dataset;

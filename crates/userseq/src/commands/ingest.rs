@@ -3,8 +3,9 @@
 //! Invariant: the first copy of an event wins, so no stored event changes.
 //!
 //! Standard input is sent in live batches, one after another. Each holds the rows that arrived during the previous commit: a slow
-//! stream is sent at once, and a fast one in large batches. So is a file whose ids decide which of its rows are new. Any other file
-//! is one bulk load that keeps the stored events, and so has the checks of `userseq load` (`journal/ingested-files.md`).
+//! stream is sent at once, and a fast one in large batches. Files are sent by the module [`files`].
+
+mod files;
 
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver};
@@ -16,24 +17,17 @@ use clap::Args;
 use indicatif::ProgressBar;
 use serde::Serialize;
 use userseq_client::Client;
-use userseq_client::wire::{DatasetDefinition, LoadCounts, LoadRequest, ReadReport};
-use userseq_formats::{
-    BatchGroup, Format, Input, ReadOptions, Units, assign_stream_ids, encode_live_body, open_inputs, read_stream,
-};
-use userseq_loader::Loader;
-use userseq_model::{ConflictPolicy, Coverage, EventBatch, IdScheme, Schema};
+use userseq_client::wire::{Commit, ReadReport};
+use userseq_formats::{BatchGroup, Format, ReadOptions, Units, assign_stream_ids, encode_live_body, read_stream};
+use userseq_model::{EventBatch, IdScheme, Schema};
 
 use super::export::print_warning;
 use crate::connection::{ClientArguments, find_schema, wait_until_visible};
-use crate::inputs::{
-    InputArguments, count_cores, extend_schema, parse_indexed_inputs, parse_inputs, start_input_bar,
-    warn_of_absent_columns,
-};
+use crate::inputs::{InputArguments, warn_of_absent_columns};
 use crate::output::print_json;
 use crate::progress::start_spinner;
 use crate::render::format_count;
 use crate::row_counts::RowCounts;
-use crate::upload::{FileArguments, complete_load};
 
 const BATCH_ROW_COUNT: usize = 100_000;
 const BATCH_BYTE_COUNT: usize = 16 << 20;
@@ -46,12 +40,15 @@ const MAX_STREAM_MEMORY_ROW_COUNT: usize = 7 << 18;
 pub struct IngestArguments {
     /// The name of an existing dataset
     dataset: String,
-    /// The events. A file or directory is validated before any of it is committed; standard input is sent as it arrives
+    /// The events. A file or directory is committed whole or not at all; standard input is sent as it arrives
     #[arg(default_value = "-")]
     file: PathBuf,
     /// Add the columns of the file that the dataset lacks to it
     #[arg(long)]
     add_columns: bool,
+    /// Commit a file that was written before as other users, timestamps or event types, and keep those events too
+    #[arg(long)]
+    allow_reread: bool,
     #[command(flatten)]
     input: InputArguments,
 }
@@ -66,6 +63,22 @@ struct Summary {
     batch_count: u64,
     #[serde(skip)]
     rounded_value_count: u64,
+    #[serde(skip)]
+    has_warned: bool,
+}
+
+impl Summary {
+    /// Adds the `commit` of the live `batches`, and prints the first warning.
+    fn add_batch(&mut self, commit: Commit, batches: &[EventBatch]) {
+        if let Some(warning) = commit.identity_warning.filter(|_| !std::mem::replace(&mut self.has_warned, true)) {
+            print_warning(&warning);
+        }
+        self.sequence = Some(commit.sequence);
+        self.event_count += commit.event_count;
+        self.conflict_count += commit.conflict_count;
+        self.batch_count += 1;
+        self.rounded_value_count += EventBatch::count_rounded_values(batches);
+    }
 }
 
 impl IngestArguments {
@@ -91,6 +104,7 @@ impl IngestArguments {
 
     async fn send_stream(&self, client: &Client, schema: Schema, options: &ReadOptions) -> Result<Summary> {
         ensure!(!self.add_columns, "--add-columns requires a file or a directory");
+        ensure!(!self.allow_reread, "--allow-reread requires a file or a directory");
         let identity = client.get_dataset(&self.dataset).await?.identity;
         let units = read_stream("standard input", Box::new(std::io::stdin()), options, &schema)?;
         let progress = start_spinner("Sending");
@@ -104,91 +118,15 @@ impl IngestArguments {
             assign_ids(batch)
         };
         let batches = start_reader(units, prepare_batch, progress.clone());
-        let summary = self.send_live_rows(client, batches, options, progress).await?;
-        let describe_commits = || format!("{} events were committed", summary.event_count);
-        options.check_stream_columns("standard input").with_context(describe_commits)?;
-        Ok(summary)
-    }
-
-    async fn send_files(&self, client: &Client, mut schema: Schema, options: &ReadOptions) -> Result<Summary> {
-        let inputs = open_inputs(std::slice::from_ref(&self.file), options)?;
-        if self.add_columns {
-            schema = extend_schema(schema, &inputs)?;
-        }
-        if self.needs_load(client, &inputs, &schema).await? {
-            return self.load_files(client, inputs, &schema, options).await;
-        }
-        if self.add_columns {
-            client.add_columns(&self.dataset, &DatasetDefinition::from_schema(&schema)).await?;
-        }
-        let progress = start_input_bar("Sending", &inputs);
-        let mut parsed_batches = parse_inputs(inputs, schema, count_cores(), progress.clone());
-        let (sender, batches) = mpsc::sync_channel(QUEUED_BATCH_COUNT);
-        thread::spawn(move || parsed_batches.try_for_each(|batch| sender.send(batch).ok()));
-        self.send_live_rows(client, batches, options, progress).await
-    }
-
-    /// Returns whether a row of `inputs` may repeat another one, or a stored event, under another id. If not, all rows are valid.
-    async fn needs_load(&self, client: &Client, inputs: &[Input], schema: &Schema) -> Result<bool> {
-        let identity = client.get_dataset(&self.dataset).await?.identity;
-        let (mut coverage, progress) = (Coverage::default(), start_input_bar("Validating", inputs));
-        let inputs = inputs.iter().map(Input::without_rejected_row_output).collect();
-        for (_, batch) in parse_indexed_inputs(inputs, schema.clone(), count_cores(), progress.clone()) {
-            coverage.merge(&Coverage::from_batches(&[batch?], &identity.key));
-            if !coverage.has_common_id() {
-                progress.finish_and_clear();
-                return Ok(true);
-            }
-        }
-        Ok(!identity.append
-            && client.get_write_history(&self.dataset).await?.find_rows_ambiguous_with_file(&coverage).is_some())
-    }
-
-    async fn send_live_rows(
-        &self,
-        client: &Client,
-        batches: Receiver<Result<EventBatch>>,
-        options: &ReadOptions,
-        progress: ProgressBar,
-    ) -> Result<Summary> {
-        let (mut summary, is_from_file) = (Summary::default(), !self.reads_standard_input());
-        let outcome = send_batches(client, &self.dataset, is_from_file, batches, &mut summary, progress).await;
+        let mut summary = Summary::default();
+        let outcome = send_batches(client, &self.dataset, batches, &mut summary, progress).await;
         self.input.report_rejected_rows(options)?;
         outcome.with_context(|| {
             format!("stopped after {} events; sending the same input again adds no duplicates", summary.event_count)
         })?;
+        let describe_commits = || format!("{} events were committed", summary.event_count);
+        options.check_stream_columns("standard input").with_context(describe_commits)?;
         Ok(summary)
-    }
-
-    async fn load_files(
-        &self,
-        client: &Client,
-        inputs: Vec<Input>,
-        schema: &Schema,
-        options: &ReadOptions,
-    ) -> Result<Summary> {
-        let (dataset, source) = (&self.dataset, FileArguments { files: vec![self.file.clone()], threads: None });
-        let (part, definition) = (source.read_part(inputs, schema).await?, DatasetDefinition::from_schema(schema));
-        let request = LoadRequest { dataset: Some(definition), keep_stored_events: true, ..LoadRequest::default() };
-        let loader =
-            Loader { client, dataset, load_id: client.begin_load_with(dataset, None, &request).await?.load_id };
-        let upload = async {
-            Ok(part.upload(&loader, 0, None, || self.input.report_rejected_rows(options)).await?.rounded_value_count)
-        };
-        let ReadReport { outcome: commit, rounded_value_count } =
-            complete_load(&loader, ConflictPolicy::KeepFirst.into(), false, upload).await?;
-        if let Some(LoadCounts { replaced_count: row_count @ 1.., .. }) = commit.counts {
-            eprintln!(
-                "note: {row_count} rows were dropped because their events are stored; `userseq load` replaces events"
-            );
-        }
-        Ok(Summary {
-            sequence: Some(commit.sequence),
-            event_count: commit.event_count,
-            conflict_count: commit.counts.map_or(0, |counts| counts.conflict_count),
-            batch_count: 1,
-            rounded_value_count,
-        })
     }
 }
 
@@ -199,7 +137,7 @@ fn create_id_generator(scheme: IdScheme, schema: Schema) -> impl FnMut(EventBatc
     move |mut batch| {
         let get_salt = |hash, timestamp| {
             let salt = *first_hash.get_or_insert(hash);
-            if scheme.is_legacy(timestamp) && scheme.legacy.is_some_and(|legacy| !legacy.append) { 0 } else { salt }
+            if scheme.omits_stream_salt(timestamp) { 0 } else { salt }
         };
         assign_stream_ids(&mut batch, (&scheme, &schema), get_salt, |hash| row_counts.add_row(hash)).with_context(
             || format!("cannot count identical rows in a temporary file in {:?}; set TMPDIR", env::temp_dir()),
@@ -236,7 +174,6 @@ fn start_reader(
 async fn send_batches(
     client: &Client,
     dataset: &str,
-    is_from_file: bool,
     batches: Receiver<Result<EventBatch>>,
     summary: &mut Summary,
     progress: ProgressBar,
@@ -250,21 +187,13 @@ async fn send_batches(
         }
         Some(())
     });
-    let mut has_warned = false;
     while let Some(body) = bodies.recv().await {
         let (body, batches) = body?;
         if batches.iter().all(EventBatch::is_empty) {
             continue;
         }
-        let commit = client.send_file_events(dataset, Format::Arrow.content_type(), body, None, is_from_file).await?;
-        if let Some(warning) = commit.identity_warning.filter(|_| !std::mem::replace(&mut has_warned, true)) {
-            print_warning(&warning);
-        }
-        summary.sequence = Some(commit.sequence);
-        summary.event_count += commit.event_count;
-        summary.conflict_count += commit.conflict_count;
-        summary.batch_count += 1;
-        summary.rounded_value_count += EventBatch::count_rounded_values(&batches);
+        let commit = client.send_events(dataset, Format::Arrow.content_type(), body, None).await?;
+        summary.add_batch(commit, &batches);
         progress.set_message(format!("{} events", format_count(summary.event_count)));
     }
     Ok(())

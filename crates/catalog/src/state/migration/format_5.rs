@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use userseq_model::{Coverage, LegacyIds};
+use userseq_model::IdScheme;
 
 use crate::state::{CatalogState, Dataset, Sequence};
 
@@ -14,20 +14,18 @@ impl CatalogState {
         }
         self.legacy.last_format_5_sequence = Some(self.create_snapshot_boundary());
         for mut dataset in Vec::from_iter(self.iter_event_datasets().cloned()) {
-            let legacy = self.find_legacy_ids(&dataset);
-            Arc::make_mut(&mut dataset).id_scheme.legacy = legacy;
+            let scheme = self.create_legacy_scheme(&dataset);
+            Arc::make_mut(&mut dataset).id_scheme.merge(&scheme);
             self.datasets.insert(dataset.name.clone(), dataset);
         }
     }
 
-    /// Returns the bound of the rows that were committed to `dataset`, or staged for it.
-    fn find_legacy_ids(&self, dataset: &Dataset) -> Option<LegacyIds> {
+    /// Returns the scheme of the rows that were committed to `dataset`, or staged for it.
+    fn create_legacy_scheme(&self, dataset: &Dataset) -> IdScheme {
         let loads = self.loads.values().filter(|load| load.dataset_id == dataset.id);
         let mut histories = Vec::from_iter(loads.flat_map(|load| load.part_histories.values().cloned()));
         histories.push(self.get_write_history(dataset.id));
-        let coverages = histories.iter().flat_map(|history| [&history.loaded, &history.live]);
-        let until = coverages.filter_map(Coverage::get_end).max()?;
-        Some(LegacyIds { until, append: dataset.identity.append })
+        IdScheme::from_legacy_writes(histories.iter().map(Arc::as_ref), dataset.identity.append)
     }
 
     /// Returns the [`IdentityRules::is_format_5`](userseq_model::IdentityRules::is_format_5) of the commit `sequence`.

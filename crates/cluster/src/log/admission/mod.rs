@@ -11,7 +11,7 @@ mod pending;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use userseq_model::{Error, ErrorCode, Result};
+use userseq_model::{Error, ErrorCode, FileDigests, Result};
 
 use self::backlog::{BacklogSample, Throttle};
 pub(super) use self::event_types::list_event_types;
@@ -22,8 +22,8 @@ use crate::context::Context;
 /// Shows that the replicas had room for one more live batch. It is issued before the batch is parsed.
 #[derive(Debug)]
 pub struct IngestTicket {
-    /// Whether the rows of the batch are recorded as a file's, and do not count as a feed.
-    pub is_from_file: bool,
+    /// The files whose rows the batch has, unless it is from a feed.
+    pub files: Option<FileDigests>,
 }
 
 pub(super) struct Admission {
@@ -79,7 +79,7 @@ impl Admission {
             let message = format!("the replicas are {lag_seconds:.0} s and {event_count} events behind the log");
             return Err(Error::new(ErrorCode::Overloaded, message));
         }
-        self.pending.lock().check_delay().map(|()| IngestTicket { is_from_file: false })
+        self.pending.lock().check_delay().map(|()| IngestTicket { files: None })
     }
 
     /// Reserves room for a batch.
