@@ -48,3 +48,12 @@ def test_the_page_follows_partitions_that_fail_and_recover(workbench: Workbench)
     page.unroute_all()
     expect(writes).to_have_text("Accepted")
     expect(page.get_by_role("link", name="bot")).to_be_visible()
+
+
+def test_voters_that_do_not_answer_are_no_quorum(workbench: Workbench) -> None:
+    """This is the status in the seconds before the cluster counts two frozen voters as down."""
+    status = workbench.page.request.get(f"{workbench.url}/v1/cluster").json()
+    status["nodes"] += [{**status["nodes"][0], "is_unresponsive": True}] * 2
+    workbench.page.route("**/v1/cluster", lambda route: route.fulfill(json=status))
+    workbench.open_page("cluster")
+    expect(workbench.page.locator(".tile", has_text="Writes")).to_contain_text("No quorum1 of 3 voters up")

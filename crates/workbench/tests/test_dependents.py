@@ -1,6 +1,7 @@
 """An action that breaks or repoints a link, a schedule, a dashboard or a view names them first."""
 
 import re
+from pathlib import Path
 
 import pytest
 from playwright.sync_api import expect
@@ -98,3 +99,39 @@ def test_the_error_of_an_action_in_a_long_list_is_on_screen(workbench: Workbench
     workbench.open_page("saved", dataset)
     workbench.find_button("Download r24").click()
     expect(workbench.page.get_by_role("alert")).to_be_in_viewport(ratio=0.9)
+
+
+def test_a_view_is_named_however_it_spells_its_source(workbench: Workbench, dataset: str) -> None:
+    create_items(workbench, dataset)
+    query = '{"type": "count", "user_filters": [{"audience": "vip"}]}'
+    relations = {
+        "line_comment": f"-- the buyers' ids\n{dataset}.vip",
+        "block_comment": f"/* buyers */ {dataset}.vip",
+        "catalog": f"userseq.{dataset}.vip",
+        "dollar_quotes": f"analysis($${dataset}$$, $${query}$$)",
+        "argument_comment": f"report('{dataset}', -- for finance\n'weekly')",
+        "cast": f"report('{dataset}'::text, 'weekly')",
+    }
+    for name, relation in relations.items():
+        run_command("sql", f"CREATE VIEW spelled_{name} AS SELECT * FROM {relation}", "--url", workbench.url)
+    workbench.open_page("tables", dataset)
+    assert list_names(workbench.read_confirmation("Drop vip")) >= {f"spelled_{name}" for name in relations}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the dialog of an upload does not list dependents")
+def test_replacing_a_table_names_its_dependents(workbench: Workbench, dataset: str, tmp_path: Path) -> None:
+    page, path, messages = workbench.page, tmp_path / "plans.csv", []
+    query = {"type": "count", "breakdown": ["plans.plan"]}
+    workbench.put_item(f"{dataset}/tables/plans?key=user_id", "user_id,plan\nu0,free\n")
+    workbench.put_item(f"{dataset}/reports/by_plan", {"query": query, "is_unchecked": True})
+    path.write_text("user_id,tier\nu0,gold\n")
+    workbench.open_page("tables", dataset)
+    workbench.find_button("Drop plans").wait_for()
+    workbench.find_button("Upload").click()
+    page.get_by_label("File").set_input_files(path)
+    page.get_by_label("Name", exact=True).fill("plans")
+    page.on("dialog", lambda dialog: (messages.append(dialog.message), dialog.accept()))
+    messages.append(page.locator("dialog").inner_text())
+    workbench.find_button("Replace").click()
+    page.locator("dialog").wait_for(state="detached")
+    assert "by_plan" in " ".join(messages)

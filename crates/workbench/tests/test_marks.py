@@ -179,3 +179,20 @@ def test_a_grouped_frequency_that_can_grow_is_marked(workbench: Workbench) -> No
 def test_trends_list_the_empty_periods_for_every_notation_of_a_bound(workbench: Workbench, bound: str) -> None:
     workbench.open_query({"type": "count", "events": {"event": "purchase"}, "interval": "day", "from": bound})
     assert [record["events"] for record in workbench.download_records()] == ["0", "0", "0", "4"]
+
+
+@pytest.mark.parametrize(("step", "expected"), [(1, "1. visit"), (2, "1. visit*")])
+def test_the_first_step_of_groups_of_a_later_step_is_open(workbench: Workbench, step: int, expected: str) -> None:
+    """The range is complete, but a sale of `b` within the window would add `b` to the first step of its group."""
+    events = [create_event(user_id, "visit", START) for user_id in "ab"]
+    events.append(create_event("a", "sale", START + timedelta(2), page="/cart"))
+    workbench.commit_events(f"grouped_at_{step}", {"page": "string"}, events)
+    query = {"type": "funnel", "steps": [{"event": "visit"}, SALE], "window": "7d", "to": "2025-06-02"}
+    workbench.open_query({**query, "breakdown": ["page"], "breakdown_step": step}, f"grouped_at_{step}")
+    expect(workbench.page.locator("th", has_text="1. visit")).to_have_text(expected)
+
+
+def test_backward_paths_of_a_complete_range_are_complete(workbench: Workbench) -> None:
+    query = {"type": "paths", "anchor": {"event": "click"}, "direction": "backward", "to": "2025-06-02"}
+    workbench.open_query(query)
+    assert set(list_cells(workbench.download_records(), "is_complete")) == {("true",)}

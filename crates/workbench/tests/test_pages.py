@@ -206,3 +206,14 @@ def test_a_secured_cluster_without_a_quorum_shows_its_nodes(page: Page, tmp_path
         workbench.find_button("Sign in").click()
         expect(page.locator(".tile strong")).to_contain_text(["1 of 3", "No quorum"])
         expect(page.locator(".state", has_text="down")).to_have_count(2)
+
+
+def test_a_forbidden_action_names_its_remedy(secured_cluster, tmp_path: Path) -> None:
+    workbench, tokens = secured_cluster
+    arguments = ["ads", "total", '{"type": "count"}', "--url", workbench.url]
+    run_command("report", "save", *arguments, USERSEQ_TOKEN=tokens["admin"])
+    workbench.open_page("saved")
+    workbench.sign_in(run_command("token", "create", "--secret-file", tmp_path / "secret", "--name", "reader"))
+    workbench.page.once("dialog", lambda dialog: dialog.accept())
+    workbench.find_button("Delete total").click()
+    expect(workbench.page.get_by_role("alert")).to_contain_text("Ask for a token")

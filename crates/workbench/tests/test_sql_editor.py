@@ -65,3 +65,16 @@ def test_the_text_outlasts_the_page(workbench: Workbench) -> None:
     expect(workbench.page.locator("h1")).to_have_text("Saved queries")
     workbench.page.get_by_role("link", name="SQL").click()
     expect(editor).to_have_value("SELECT 'unfinished")
+
+
+def test_an_inserted_name_that_is_a_keyword_can_be_selected(workbench: Workbench) -> None:
+    names = ["exists", "interval", "top", "trim"]
+    event = create_event("a", "click", START, **{name: name for name in names})
+    workbench.commit_events("keywords", dict.fromkeys(names, "string"), [event])
+    workbench.open_page("sql", "keywords")
+    for name in names:
+        editor = workbench.type_into_field("SQL", "SELECT ")
+        workbench.page.locator(".sql-schema details[open] button", has_text=name).click()
+        editor.press_sequentially(", 1 FROM keywords")
+        editor.press("Control+Enter")
+        workbench.expect_column(0, [name])

@@ -1,7 +1,8 @@
 //! Decides who sent a request, before any handler runs.
 //!
 //! Invariants:
-//! - Without a secret, a request is served only if no web page of another origin can have caused it.
+//! - Without a secret, a request is served only if no web page of another origin can have caused it, or if it
+//!   follows the link of a report, whose response such a page cannot read.
 //! - With a secret, the API requires TLS and a valid token that is not revoked, and node RPC requires a node's
 //!   certificate. The link of a report has a token of its own, which its handler checks.
 

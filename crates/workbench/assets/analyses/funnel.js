@@ -47,9 +47,9 @@ function describeDropped(query, row, index) {
   return { title: `Dropped off before ${describeStep(query, index)}`, count, rows: [row], cell, minus };
 }
 
-/** The first step can grow only while the range is open, and the others until the window ends. */
+/** A step can grow until the window ends, but the first only while the range is open, unless a later one groups it. */
 function isStepOpen(report, index) {
-  return index === 0 ? report.isRangeOpen : report.response.open;
+  return index === 0 && !(report.query.breakdown_step > 1) ? report.isRangeOpen : report.response.open;
 }
 
 function getConversionRate(row) {

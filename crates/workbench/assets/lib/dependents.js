@@ -2,7 +2,7 @@
 
 import { callApi, runSql } from "./api.js";
 import { escapeRegex } from "./format.js";
-import { getNamespaceSuffix } from "./namespaces.js";
+import { findLocalName } from "./namespaces.js";
 
 /** Unlike the dataset's list of views, this is open to a token with a row filter. */
 const VIEWS_SQL = `SELECT table_name, definition FROM information_schema.views
@@ -13,16 +13,23 @@ function usesTable(text, table) {
   return new RegExp(`"${escapeRegex(table)}\\.|audience"\\s*:\\s*"${escapeRegex(table)}"`).test(text);
 }
 
+/** Returns `sql` without comments, and with single quotes in place of dollar quotes. */
+function normalizeSql(sql) {
+  return sql.replace(/('[^']*'|"[^"]*")|\$(\w*)\$(.*?)\$\2\$|--[^\n]*|\/\*.*?\*\//gs, (_, quoted, tag, text) =>
+    tag === undefined ? (quoted ?? " ") : `'${text.replaceAll("'", "''")}'`,
+  );
+}
+
 /** A column of the same name can also match, after a comma. */
 function usesRelation(sql, schemaName, name) {
   const formatPattern = (text) => `(?:"${escapeRegex(text.replaceAll('"', '""'))}"|${escapeRegex(text)}\\b)`;
-  const schemaPattern = `(?:(?:${formatPattern(schemaName)}|public)\\s*\\.\\s*)?`;
+  const schemaPattern = `(?:(?:"?\\w+"?\\s*\\.\\s*)?(?:${formatPattern(schemaName)}|public)\\s*\\.\\s*)?`;
   return new RegExp(`(?:\\bfrom\\b|\\bjoin\\b|,)[\\s(]*${schemaPattern}${formatPattern(name)}`, "i").test(sql);
 }
 
 function usesReport(sql, dataset, name) {
   const [datasetText, nameText] = [dataset.name, name].map((text) => escapeRegex(text.replaceAll("'", "''")));
-  return new RegExp(`\\(\\s*'${datasetText}'\\s*,\\s*'${nameText}'`).test(sql);
+  return new RegExp(`'${datasetText}'[^,']*,[^,']*'${nameText}'`).test(sql);
 }
 
 /** Resolves to `{kind, name, uses}` for each item. `uses` has a predicate of a name for each kind that it can use. */
@@ -32,6 +39,7 @@ async function listItems(dataset, signal) {
     ...["reports", "dashboards", "schedules"].map(listCollection),
     runSql({ sql: VIEWS_SQL }, { signal }),
   ]);
+  const normalizedViews = views.map(([name, sql]) => [name, normalizeSql(sql)]);
   return [
     ...reports.map(({ name, query }) => ({
       kind: "saved query",
@@ -51,7 +59,7 @@ async function listItems(dataset, signal) {
         table: (table) => usesTable(JSON.stringify(audience?.query ?? null), table),
       },
     })),
-    ...views.map(([name, sql]) => ({
+    ...normalizedViews.map(([name, sql]) => ({
       kind: "view",
       name,
       uses: {
@@ -66,8 +74,8 @@ async function listItems(dataset, signal) {
 
 /** An item names those of its own namespace without their suffix. */
 function isDependent(item, { kind, name }) {
-  const suffix = getNamespaceSuffix(item.name);
-  return name.endsWith(suffix) && item.uses[kind]?.(name.slice(0, name.length - suffix.length));
+  const localName = findLocalName(name, item.name);
+  return localName !== undefined && item.uses[kind]?.(localName);
 }
 
 /**

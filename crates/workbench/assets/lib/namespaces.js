@@ -5,6 +5,12 @@ export function getNamespaceSuffix(name = "") {
   return /@[\w-]+=[\w-]+(?:,[\w-]+=[\w-]+)*$/.exec(name)?.[0] ?? "";
 }
 
+/** Returns the name under which the item `referrerName` refers to the item `name`, or undefined if it cannot. */
+export function findLocalName(name, referrerName) {
+  const suffix = getNamespaceSuffix(referrerName);
+  return name.endsWith(suffix) ? name.slice(0, name.length - suffix.length) : undefined;
+}
+
 /** Returns a warning if the report or dashboard `name` gives other numbers to the tokens of its namespace. */
 export function describeForeignItem(name) {
   const filter = getNamespaceSuffix(name).slice(1);

@@ -2,6 +2,7 @@
 
 import { callApi, formatItemPath, isAlreadyExistsError } from "./api.js";
 import { parseJson } from "./json.js";
+import { getNamespaceSuffix } from "./namespaces.js";
 
 const LOCAL_KEY_PREFIX = "userseq.saved.v1.";
 
@@ -31,11 +32,13 @@ export async function checkReportTables(dataset, name, signal) {
   });
 }
 
-/** Copies `report` to `name`, without its link. Only its owner or an admin can. */
-export async function copyReport(dataset, report, { name, signal, isCreateOnly, remedies }) {
+/** Copies `report` to `name`, without its link, and resolves to the copy. Only its owner or an admin can. */
+export function copyReport(dataset, report, { name, signal, isCreateOnly, remedies }) {
   const { query, view, parameters, owner } = report;
-  const body = { query, view, parameters, owner, is_unchecked: true };
-  await callApi(formatSavePath(dataset, name, !isCreateOnly), { method: "PUT", body, signal, isCreateOnly, remedies });
+  // Only in a checked request does the server resolve a new suffix, whose other spellings would hide its namespace.
+  const is_unchecked = ["", getNamespaceSuffix(report.name)].includes(getNamespaceSuffix(name));
+  const body = { query, view, parameters, owner, is_unchecked };
+  return callApi(formatSavePath(dataset, name, !isCreateOnly), { method: "PUT", body, signal, isCreateOnly, remedies });
 }
 
 /** Returns `{key, page, dataset, name, query, view}` for each. */

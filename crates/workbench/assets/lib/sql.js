@@ -1,6 +1,6 @@
 // Parts of SQL statements.
 
-/** The keywords that PostgreSQL does not accept as the name of a column. */
+/** The keywords that PostgreSQL, or the parser of the cluster, does not accept as the name of a column. */
 const RESERVED_WORDS = new Set(
   `all analyse analyze and any array as asc asymmetric authorization binary both case cast check collate collation column
   concurrently constraint create cross current_catalog current_date current_role current_schema current_time
@@ -8,7 +8,7 @@ const RESERVED_WORDS = new Set(
   full grant group having ilike in initially inner intersect into is isnull join lateral leading left like limit localtime
   localtimestamp natural not notnull null offset on only or order outer overlaps placing primary references returning
   right select session_user similar some symmetric system_user table tablesample then to trailing true union unique user
-  using variadic verbose when where window with`.split(/\s+/),
+  using variadic verbose when where window with exists interval top trim`.split(/\s+/),
 );
 
 export function quoteName(name) {

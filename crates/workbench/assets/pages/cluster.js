@@ -55,7 +55,7 @@ function describeReplication({ partition_count, under_replicated_partitions, una
 
 function describeWrites({ nodes, unavailable_partitions }) {
   const voters = nodes.filter((node) => node.voter);
-  const upCount = voters.filter((node) => node.state !== "down").length;
+  const upCount = voters.filter(isAnswering).length;
   const [value, tone] =
     2 * upCount <= voters.length
       ? ["No quorum", "bad"]

@@ -5,7 +5,7 @@ import { createNameInput, openPrompt } from "../controls/prompt.js";
 import { createButton, createCard, createEmptyState, createIconButton, createPageHeader } from "../controls/widgets.js";
 import { callApi, formatItemPath } from "../lib/api.js";
 import { html } from "../lib/dom.js";
-import { describeVisibility } from "../lib/namespaces.js";
+import { describeVisibility, findLocalName } from "../lib/namespaces.js";
 import { formatRoute } from "../lib/route.js";
 import { listReports } from "../lib/saved_queries.js";
 import { createDashboardPage } from "./dashboard.js";
@@ -19,7 +19,8 @@ import {
 
 /** `dashboard` is the one to change, if any. `onSuccess` receives the name under which it was saved. */
 function openDashboardDialog(dataset, reports, dashboard, onSuccess) {
-  const [nameInput, names] = [createNameInput(dashboard?.name), reports.map(({ name }) => name)];
+  const nameInput = createNameInput(dashboard?.name);
+  const names = reports.flatMap(({ name }) => findLocalName(name, dashboard?.name) ?? []);
   const chosenNames = new Set(dashboard?.reports.filter((name) => names.includes(name)));
   const createCheckbox = (name) => {
     const onchange = ({ target }) => (target.checked ? chosenNames.add(name) : chosenNames.delete(name));
@@ -39,8 +40,9 @@ function openDashboardDialog(dataset, reports, dashboard, onSuccess) {
       // With the owner, only those who can delete the original can save it under another name.
       const body = { reports: [...chosenNames], owner: dashboard?.owner };
       const remedies = dashboard && name !== dashboard.name ? RENAME_REMEDIES : undefined;
-      await callApi(formatItemPath(dataset, "dashboards", name), { ...options, method: "PUT", body, remedies });
-      return name;
+      const path = formatItemPath(dataset, "dashboards", name);
+      // The server resolves the suffix of `name`, which may then be the name of the original.
+      return (await callApi(path, { ...options, method: "PUT", body, remedies })).name;
     },
     onSuccess,
   });

@@ -89,8 +89,7 @@ export function createSavedPage({ dataset, signal }) {
       const report = (await listReports(dataset, options.signal)).find((other) => other.name === name);
       if (!report) throw new Error(`“${name}” no longer exists`);
       await confirmReportReplacement(dataset, options, true);
-      await copyReport(dataset, report, { ...options, remedies: RENAME_REMEDIES });
-      return options.name;
+      return (await copyReport(dataset, report, { ...options, remedies: RENAME_REMEDIES })).name;
     };
     const finishRename = async (newName) => {
       await deleteRenamedItem(dataset, "reports", name, newName);
@@ -102,7 +101,7 @@ export function createSavedPage({ dataset, signal }) {
       nameInput: createNameInput(name),
       knownNames: [],
       submit,
-      onSuccess: (newName) => newName !== name && runAction(() => finishRename(newName)),
+      onSuccess: (newName) => runAction(() => newName !== name && finishRename(newName)),
     });
   }
 
