@@ -50,13 +50,6 @@ impl CatalogState {
     pub(super) fn extend_open_replacements(&mut self, dataset_id: DatasetId, history: &WriteHistory) {
         self.update_open_replacements(dataset_id, |later_writes| later_writes.merge(history));
     }
-
-    /// Returns the snapshots of a dataset that are the base of a load which some store may have yet to apply.
-    pub fn iter_replacement_bases(&self, dataset_id: DatasetId) -> impl Iterator<Item = Sequence> {
-        let loads =
-            self.loads.values().filter(move |load| load.dataset_id == dataset_id && !self.is_load_garbage(load.id));
-        loads.filter_map(|load| Some(load.replacement.as_ref()?.base_sequence))
-    }
 }
 
 /// A [`BeginLoad`] whose commit also deletes the events that `range` has now.

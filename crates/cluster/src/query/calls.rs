@@ -32,6 +32,11 @@ const DIVIDED_DELEGATION_HEDGE_DELAY: Duration = Duration::from_secs(3);
 /// A divided scan waits up to this much longer, as the scans of this node fill its cores. It is then nearly always late
 /// because of its queue, and a hedge of users that are not cached costs several times as much as the scan.
 const BUSY_HEDGE_DELAY: Duration = Duration::from_secs(2);
+/// A scan that has taken this long, and this many times as long as the median, is hedged whatever the budget. Its node may
+/// answer probes while its disk hangs, and calls that never end earn no further hedges.
+const MIN_OVERDUE_DURATION: Duration = Duration::from_secs(3);
+const OVERDUE_FACTOR: u32 = 10;
+const MAX_HEDGE_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 impl Tree {
     /// Returns the first result for the ranges of `call`: from its own node, or from the other replicas once that node
@@ -85,12 +90,16 @@ impl Tree {
                 siblings.start + MIN_HEDGE_DELAY.max(median_duration * HEDGE_DELAY_FACTOR) + extra_delay,
             )
             .await;
-            let mut retry_delay = MIN_HEDGE_DELAY;
+            let (mut retry_delay, overdue_duration) =
+                (MIN_HEDGE_DELAY, MIN_OVERDUE_DURATION.max(median_duration * OVERDUE_FACTOR));
             while !node_error.initialized() && round.priority != Priority::Hedge {
-                if let Some(aggregate) = self.hedge_call(round, call, exclusions).await {
+                let is_overdue = !call.is_delegation && siblings.start.elapsed() >= overdue_duration;
+                if (is_overdue || self.health.try_acquire_hedge())
+                    && let Some(aggregate) = self.hedge_call(round, call, exclusions).await
+                {
                     return Some(aggregate);
                 }
-                retry_delay *= 2;
+                retry_delay = MAX_HEDGE_RETRY_DELAY.min(2 * retry_delay);
                 tokio::time::sleep(retry_delay).await;
             }
             None
@@ -113,11 +122,8 @@ impl Tree {
         }
     }
 
-    /// Returns `None` if the budget is spent, or if the other replicas are busy or down.
+    /// Returns `None` if the other replicas are busy or down.
     async fn hedge_call(&self, round: &Round, call: &Call, exclusions: &Exclusions) -> Option<Aggregate> {
-        if !self.health.try_acquire_hedge() {
-            return None;
-        }
         let round = Round { priority: Priority::Hedge, ..round.clone() };
         let reason = Error::new(ErrorCode::Timeout, "the node is slow");
         let aggregate = self.reroute_call(&round, call, exclusions, reason).await.ok()?;

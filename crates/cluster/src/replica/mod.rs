@@ -11,6 +11,7 @@
 //! [`idle`] lets those tasks sleep while their dataset has no commits. A store that is intact but cannot follow the log
 //! is kept as [`stale`].
 
+mod active_loads;
 mod deficits;
 mod directories;
 mod early_flush;
@@ -120,6 +121,7 @@ pub(crate) struct Replicas {
     /// As of the last progress report.
     totals: Mutex<StoreTotals>,
     pins: Mutex<PinTable>,
+    active_loads: active_loads::ActiveLoads,
 }
 
 impl Replicas {
@@ -139,6 +141,7 @@ impl Replicas {
             log_reader: LogReader::start(context, files.clone()),
             totals: Mutex::default(),
             pins: Mutex::default(),
+            active_loads: Default::default(),
         });
         context.register(&replicas, report::serve_progress);
         register_relay::<ReadProgress>(context);
@@ -282,7 +285,9 @@ impl Replicas {
         let pinned_sequences = dataset_ids.into_iter().filter_map(|id| self.pins.lock().find_oldest_sequence(id));
         let recorded_pins = dataset_ids.into_iter().flat_map(|id| state.iter_pins(id));
         let pinned_sequences = pinned_sequences.chain(recorded_pins.map(|(_, sequence)| sequence));
-        pinned_sequences.chain(state.iter_replacement_bases(dataset_id)).fold(state.get_snapshot_floor(), Sequence::min)
+        let loads = self.active_loads.list_loads(state, dataset_id);
+        let bases = loads.iter().filter_map(|load| Some(state.find_replacement(load.id)?.base_sequence));
+        pinned_sequences.chain(bases).fold(state.get_snapshot_floor(), Sequence::min)
     }
 
     /// Returns whether this node's share has users of `key`, or may have since it has scanned none lately.

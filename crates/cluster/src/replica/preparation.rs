@@ -80,7 +80,9 @@ impl LoadPreparer {
         let mut _guards = Vec::new();
         loop {
             let change = store.catalog_change.notified();
-            let loads = list_pending_loads(&self.context.catalog.get_state(), replica, store);
+            let loads =
+                self.replicas.active_loads.list_loads(&self.context.catalog.get_state(), replica.key.dataset_id);
+            let loads = list_pending_loads(loads, store);
             let is_pending = |load_id: &LoadId| loads.iter().any(|load| load.id == *load_id);
             let obsolete: Vec<_> =
                 store.preparations.lock().extract_if(.., |load_id, _| !is_pending(load_id)).collect();
@@ -348,16 +350,15 @@ fn find_last_load_or_deletion(state: &CatalogState, store: &OpenStore) -> Sequen
     sequences.fold(get_deleted_sequence(state, store), Sequence::max)
 }
 
-/// Returns the sealed and committed loads that `store` has yet to apply, in the order in which it will need them.
-fn list_pending_loads(state: &CatalogState, replica: &Replica, store: &OpenStore) -> Vec<Arc<Load>> {
+/// Returns the sealed and committed `loads` that `store` has yet to apply, in the order in which it will need them.
+fn list_pending_loads(mut loads: Vec<Arc<Load>>, store: &OpenStore) -> Vec<Arc<Load>> {
     let get_sequence = |load: &Load| match load.status {
         LoadStatus::Open => None,
         LoadStatus::Sealed => Some(Sequence::MAX),
         LoadStatus::Committed(sequence) => Some(sequence),
     };
     let applied_sequence = store.applied_sequence();
-    let dataset_loads = state.loads.values().filter(|load| load.dataset_id == replica.key.dataset_id);
-    let mut loads: Vec<_> = dataset_loads.filter(|load| get_sequence(load) > Some(applied_sequence)).cloned().collect();
+    loads.retain(|load| get_sequence(load) > Some(applied_sequence));
     loads.sort_by_key(|load| get_sequence(load));
     loads
 }

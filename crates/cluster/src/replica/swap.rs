@@ -92,8 +92,8 @@ impl Rewriter {
             let (state, now) = (self.context.catalog.get_state(), Instant::now());
             start_times = store.is_swap_due().then(|| start_times.unwrap_or((now, now)));
             let is_swap_ready = start_times.as_mut().is_some_and(|(due_time, quiet_time)| {
-                let mut loads = state.loads.values().filter(|load| load.dataset_id == store.key().dataset_id);
-                if loads.any(|load| !matches!(load.status, LoadStatus::Committed(_))) {
+                let loads = self.replicas.active_loads.list_loads(&state, store.key().dataset_id);
+                if loads.iter().any(|load| !matches!(load.status, LoadStatus::Committed(_))) {
                     *quiet_time = now;
                 }
                 let max_delay = get_purge_delay(&self.replicas, store);
