@@ -72,6 +72,8 @@ impl Observations {
 /// Returns the warnings of `query` that depend on no event.
 pub(crate) fn list_query_warnings(query: &Query) -> Vec<String> {
     let mut warnings = describe_summed_columns(query);
+    let describe = |name| format!("{name:?} is the property, which hides the table's column of that name");
+    warnings.extend(query.hiding_properties.iter().map(describe));
     if query.is_first_time && !query.breakdown.iter().all(|field| is_user_attribute(query, field)) {
         let warning = "first_time selects each user's first match of all, not the first in each group of breakdown";
         warnings.push(warning.to_owned());

@@ -115,6 +115,9 @@ impl Fields<'_> {
         let table = scope.tables.iter().find_map(|table| Some((table, Table::strip_prefix(&table.name, property)?)));
         let is_reserved = table.is_some_and(|(table, _)| !table.is_shadowable);
         if let Some((index, property_type)) = scope.schema.resolve_property(property).filter(|_| !is_reserved) {
+            if table.is_some_and(|(table, column)| table.columns.iter().any(|other| other.name == column)) {
+                self.context.hiding_properties.borrow_mut().insert(property.to_owned());
+            }
             return Ok(Field { name: property.to_owned(), property_index: Some(index), property_type });
         }
         if let Some(field) = self.find_derived_field(property) {

@@ -1,7 +1,7 @@
 //! Reads the fields of a JSON object, with errors that name the field.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use serde::de::{self, MapAccess, Visitor};
@@ -21,6 +21,7 @@ pub(super) struct Context<'a> {
     pub regex_usage: Cell<RegexUsage>,
     /// Those that the query has defined or named so far.
     pub derived_fields: RefCell<Vec<DerivedField>>,
+    pub hiding_properties: RefCell<BTreeSet<String>>,
 }
 
 impl<'a> Context<'a> {
@@ -30,6 +31,7 @@ impl<'a> Context<'a> {
             operand_rounding: OperandRounding::Exact,
             regex_usage: Cell::default(),
             derived_fields: RefCell::default(),
+            hiding_properties: RefCell::default(),
         }
     }
 }

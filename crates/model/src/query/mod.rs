@@ -18,6 +18,7 @@ mod restriction;
 mod user_conditions;
 mod value_test;
 
+use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
@@ -80,6 +81,8 @@ pub struct Query {
     pub is_first_time: bool,
     /// The fields that are not stored. The one at offset `i` has the index [`FIRST_DERIVED_INDEX`] plus `i`.
     pub derived_fields: Vec<DerivedField>,
+    /// The properties that the query reads, and that have the name of a column of a reader's table.
+    pub hiding_properties: BTreeSet<String>,
     /// Wait until this sequence is visible.
     pub min_snapshot: Option<u64>,
     /// Read exactly this snapshot.

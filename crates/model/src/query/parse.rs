@@ -151,6 +151,7 @@ impl CommonFields {
             user_filters,
             is_first_time: false,
             derived_fields: fields.context.derived_fields.take(),
+            hiding_properties: fields.context.hiding_properties.take(),
             min_snapshot: self.min_snapshot,
             snapshot: self.snapshot,
             timeout: std::time::Duration::from_micros(self.timeout.unsigned_abs()),

@@ -93,7 +93,12 @@ async fn the_table_of_a_reader_neither_blocks_nor_hides_a_property() {
     fixture.commit("ana", "PUT D/audiences/all", ALL_USERS).await;
     let query = json!({"type": "count", "events": {"event": "view"}, "user_filters": [{"audience": "all"}],
                        "breakdown": ["geo.city", "geo.zip", "all.is_member"]});
-    assert_eq!(fixture.cluster.query(query).await["rows"][0]["group"], json!(["Oslo", "a1", false]));
+    let answer = fixture.cluster.query(query).await;
+    assert_eq!(answer["rows"][0]["group"], json!(["Oslo", "a1", false]));
+    assert_eq!(
+        answer["warnings"],
+        json!([r#""geo.city" is the property, which hides the table's column of that name"#])
+    );
 
     fixture.commit("ana", "DELETE D/tables/geo", "").await;
     fixture.send("ana", "PUT D/audiences/geo", ALL_USERS).await.expect_error(400, "invalid_request", "clash");
