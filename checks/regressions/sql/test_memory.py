@@ -1,5 +1,6 @@
 """A statement that multiplies the size of its values or rows is refused before it has allocated them."""
 
+import json
 import re
 from collections.abc import Iterator
 from pathlib import Path
@@ -104,15 +105,25 @@ def test_the_argument_of_a_table_function_cannot_grow(small_cluster: Cluster) ->
         connection.execute("SELECT * FROM generate_series(1, length(repeat('x', 2000000000)))")
 
 
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    reason="`attributed_touches` joins each conversion with every touch of its user, also for `last_touch`",
+@pytest.mark.parametrize(
+    "model",
+    [
+        "last_touch",
+        pytest.param(
+            "time_decay",
+            marks=pytest.mark.xfail(
+                raises=psycopg.errors.ProgramLimitExceeded, reason="its weights need a window over all pairs of a user"
+            ),
+        ),
+    ],
 )
-def test_last_touches_of_active_user_fit_memory_budget() -> None:
-    """One user has 4,000 clicks, and then 4,000 purchases. Each purchase has one credited touch."""
+def test_last_touches_of_active_user_fit_memory_budget(model: str) -> None:
+    """One user has 4,000 clicks, and then 4,000 purchases. `last_touch` credits one click for each."""
     count = 4000
     rows = (f"bot,{1_790_000_000 + index},{'click' if index < count else 'purchase'}\n" for index in range(2 * count))
-    query = '{"type": "attribution", "conversion": {"event": "purchase"}, "touches": [{"event": "click"}]}'
+    query = json.dumps(
+        {"type": "attribution", "conversion": {"event": "purchase"}, "touches": [{"event": "click"}], "models": [model]}
+    )
     with (
         Cluster(1, node_options=["--memory-limit", str(MEMORY_LIMIT_BYTES)]) as cluster,
         connect(cluster) as connection,
@@ -120,8 +131,5 @@ def test_last_touches_of_active_user_fit_memory_budget() -> None:
         path = cluster.write_file("events.csv", "user_id,timestamp,event_type\n" + "".join(rows))
         cluster.run_checked_command("load", "ads", path)
         connection.execute("SET statement_timeout = '600s'")
-        try:
-            cursor = connection.execute(f"SELECT count(*) FROM attributed_touches('ads', '{query}') WHERE credit > 0")
-        except psycopg.errors.ProgramLimitExceeded as error:
-            pytest.fail(str(error))
-        assert cursor.fetchall() == [(count,)]
+        cursor = connection.execute(f"SELECT count(*) FROM attributed_touches('ads', '{query}') WHERE credit > 0")
+        assert cursor.fetchall() == [(count if model == "last_touch" else count * count,)]

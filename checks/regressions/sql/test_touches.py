@@ -33,6 +33,14 @@ def assert_same_credit(connection, dataset, query):
         {"touches": [{"event": "click", "lookback": "2d", "priority": 1}, {"event": "impression", "lookback": "6h"}]},
         {"touches": [{"lookback": "1d"}], "reset_on_conversion": True, "from": "2025-03-05", "to": "2025-03-20"},
         {
+            "touches": [
+                {"lookback": "5h"},
+                {"event": "click", "lookback": "2d"},
+                {"event": "purchase", "priority": 2, "lookback": "1h"},
+            ],
+        },
+        {"touches": [{"lookback": "9d"}], "reset_on_conversion": True, "match_property": "channel"},
+        {
             "touches": [{"where": CONDITIONS, "lookback": "1d"}, {"any": [{"event": "purchase"}], "lookback": "3h"}],
             "match_property": "channel",
             "half_life": "1h",

@@ -56,6 +56,9 @@ impl TableFunctionImpl for TouchesFunction {
 }
 
 /// The stored columns get the prefixes `event_`, `conversion_` and `touch_`, so no other name has one.
+///
+/// The touches of one kind in a journey are consecutive, so running counts of the events give its length and each position.
+/// The pairs then stream; only `time_decay` has a window over them. A segment holds the events up to the next conversion.
 fn format_view((dataset_name, schema): (&str, &Schema), query: &Query, attribution: &Attribution) -> Result<String> {
     let Attribution { touches, half_life, .. } = attribution;
     let properties = schema.properties.iter().map(|property| schema.get_current_name(&property.name));
@@ -67,27 +70,72 @@ fn format_view((dataset_name, schema): (&str, &Schema), query: &Query, attributi
     let output_columns = ["conversion", "touch"].map(|prefix| list_columns(&|name| rename(prefix, name))).join(", ");
     let event_columns = list_columns(&|name| format!("{} AS {}", quote_name(name), rename("event", name)));
 
-    let list_touches = |format: &dyn Fn(usize, &Touch) -> String, separator| {
+    let is_conversion = format_matcher(&attribution.conversion, schema);
+    let matchers = Vec::from_iter(touches.iter().map(|touch| format_matcher(&touch.matcher, schema)));
+    let is_touch = matchers.join(" OR ");
+    let list_kinds = |format: &dyn Fn(usize, &Touch) -> String, separator| {
         join_texts(touches.iter().enumerate().map(|(index, touch)| format(index, touch)), separator)
     };
-    let is_conversion = format_matcher(&attribution.conversion, schema);
-    let is_touch = list_touches(&|_, touch| format_matcher(&touch.matcher, schema), " OR ");
-    let kinds =
-        list_touches(&|index, touch| format!("{} AS is_kind_{index}", format_matcher(&touch.matcher, schema)), ", ");
-    let kind_names = |separator| list_touches(&|index, _| format!("is_kind_{index}"), separator);
-    let (kind_list, has_kind) = (kind_names(", "), kind_names(" OR "));
-    let priorities = list_touches(
-        &|index, Touch { lookback, priority, .. }| {
-            format!("CASE WHEN is_kind_{index} AND end_time - start_time <= {lookback} THEN {priority} END")
+    let (mut keys, mut conditions, mut has_key) = ("user_id".to_owned(), String::new(), "true".to_owned());
+    if let Some(field) = &attribution.match_field {
+        keys += &format!(", {}", rename("event", &field.name));
+        conditions += &format!(" AND {} = {}", rename("conversion", &field.name), rename("touch", &field.name));
+        has_key = format!("{} IS NOT NULL", quote_name(schema.get_current_name(&field.name)));
+    }
+    let mut is_open = "true";
+    if attribution.reset_on_conversion {
+        keys += ", segment";
+        conditions += " AND end_segment = start_segment";
+        is_open = "lag(instant) OVER (PARTITION BY user_id ORDER BY ordinal) IS DISTINCT FROM instant";
+    }
+    let kinds = list_kinds(
+        &|index, _| {
+            format!("CASE WHEN {has_key} AND {} THEN 1 END AS kind_{index}", format_kind(index, touches, &matchers))
         },
         ", ",
     );
-    let mut conditions = String::new();
-    if let Some(field) = &attribution.match_field {
-        conditions += &format!(" AND {} = {}", rename("conversion", &field.name), rename("touch", &field.name));
-    }
-    let reset =
-        if attribution.reset_on_conversion { " AND (reset_time IS NULL OR start_time > reset_time)" } else { "" };
+    let counts = list_kinds(
+        &|index, Touch { lookback, .. }| {
+            let count = format!("count(kind_{index}) OVER (PARTITION BY {keys} ORDER BY instant");
+            format!(
+                "{count}, ordinal ROWS UNBOUNDED PRECEDING) AS rank_{index}, {count}) AS past_count_{index},
+                 {count} RANGE BETWEEN UNBOUNDED PRECEDING AND {} PRECEDING) AS expired_count_{index}",
+                lookback + 1
+            )
+        },
+        ", ",
+    );
+    let conversion_counts = list_kinds(
+        &|index, _| {
+            format!(
+                "expired_count_{index}, coalesce(kind_{index}, 0) AS own_count_{index},
+                 past_count_{index} - expired_count_{index} - coalesce(kind_{index}, 0) AS count_{index}"
+            )
+        },
+        ", ",
+    );
+    let priorities = list_kinds(
+        &|index, Touch { priority, .. }| format!("CASE WHEN is_open AND count_{index} > 0 THEN {priority} END"),
+        ", ",
+    );
+    let sum_top_kinds = |term: &str| {
+        let format_term = |index: usize, touch: &Touch| {
+            format!("CASE WHEN priority = {} THEN {} ELSE 0 END", touch.priority, term.replace('#', &index.to_string()))
+        };
+        join_texts(touches.iter().enumerate().map(|(index, touch)| format_term(index, touch)), " + ")
+    };
+    let journey_length = sum_top_kinds("count_#");
+    let position = sum_top_kinds(
+        "greatest(rank_# - expired_count_#, 0) - CASE WHEN end_ordinal < ordinal THEN own_count_# ELSE 0 END",
+    );
+    let touch_counts = list_kinds(&|index, _| format!("kind_{index}, rank_{index}"), ", ");
+    let has_kind = list_kinds(&|index, _| format!("kind_{index} = 1"), " OR ");
+    let is_in_journey = list_kinds(
+        &|index, Touch { lookback, priority, .. }| {
+            format!("priority = {priority} AND kind_{index} = 1 AND end_time - start_time <= {lookback}")
+        },
+        " OR ",
+    );
 
     let (from, to) = (query.range.start, query.range.end);
     let credits = attribution.models.iter().map(|&model| {
@@ -104,34 +152,47 @@ fn format_view((dataset_name, schema): (&str, &Schema), query: &Query, attributi
         "WITH _events AS (
            SELECT user_id, {event_columns}, timestamp::bigint AS instant, {is_conversion} AS is_conversion, {kinds},
              row_number() OVER (PARTITION BY user_id ORDER BY {order}) AS ordinal
-           FROM public.{dataset} WHERE {is_conversion} OR {is_touch}
+           FROM public.{dataset} WHERE ({is_conversion} OR {is_touch})
+             AND user_id IN (SELECT user_id FROM public.{dataset} WHERE {is_conversion})
+         ), _segmented AS (
+           SELECT *, count(CASE WHEN is_conversion THEN 1 END)
+             OVER (PARTITION BY user_id ORDER BY instant RANGE BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS segment
+           FROM _events
+         ), _counted AS (
+           SELECT *, {counts} FROM _segmented
          ), _conversions AS (
-           SELECT user_id, {conversion_columns}, instant AS end_time, ordinal AS end_ordinal,
-             lag(instant) OVER (PARTITION BY user_id ORDER BY ordinal) AS reset_time
-           FROM _events WHERE is_conversion
-         ), _touches AS (
-           SELECT user_id AS id, {touch_columns}, instant AS start_time, ordinal, {kind_list} FROM _events WHERE {has_kind}
-         ), _pairs AS (
-           SELECT *, greatest({priorities}) AS priority FROM _conversions LEFT JOIN _touches ON user_id = id{conditions}
-             AND ordinal <> end_ordinal AND start_time <= end_time AND greatest({priorities}) IS NOT NULL{reset}
-           WHERE end_time >= {from} AND end_time < {to}
+           SELECT user_id, {conversion_columns}, instant AS end_time, ordinal AS end_ordinal, segment AS end_segment,
+             {is_open} AS is_open, {conversion_counts}
+           FROM _counted WHERE is_conversion
          ), _prioritized AS (
-           SELECT *, max(priority) OVER (PARTITION BY user_id, end_ordinal) AS top_priority FROM _pairs
+           SELECT *, greatest({priorities}) AS priority FROM _conversions WHERE end_time >= {from} AND end_time < {to}
+         ), _touches AS (
+           SELECT user_id AS id, {touch_columns}, instant AS start_time, ordinal, segment AS start_segment, {touch_counts}
+           FROM _counted WHERE {has_kind}
+         ), _pairs AS (
+           SELECT *, {journey_length} AS journey_length, CASE WHEN ordinal IS NOT NULL THEN {position} END AS position
+           FROM _prioritized LEFT JOIN _touches ON user_id = id{conditions}
+             AND ordinal <> end_ordinal AND start_time <= end_time AND ({is_in_journey})
          ), _weighted AS (
-           SELECT *, row_number() OVER journey AS position, count(*) OVER whole AS journey_length,
-             power(2::float8, (start_time - max(start_time) OVER whole)::float8 / {half_life}) AS weight
-           FROM _prioritized WHERE priority IS NOT DISTINCT FROM top_priority
-           WINDOW whole AS (PARTITION BY user_id, end_ordinal), journey AS (PARTITION BY user_id, end_ordinal ORDER BY ordinal)
+           SELECT *, power(2::float8, (start_time - max(start_time) OVER journey)::float8 / {half_life}) AS weight
+           FROM _pairs WINDOW journey AS (PARTITION BY user_id, end_ordinal)
          ), _normalized AS (
            SELECT *, weight / sum(weight) OVER (PARTITION BY user_id, end_ordinal) AS decayed_credit FROM _weighted
          ), _credited AS (
-           SELECT *, CASE WHEN journey_length = 1 THEN 1::float8 ELSE CASE model {credits} END END AS credit
+           SELECT *, CASE WHEN journey_length <= 1 THEN 1::float8 ELSE CASE model {credits} END END AS credit
            FROM _normalized CROSS JOIN (VALUES {models}) _models(model)
          )
-         SELECT user_id, model, credit, {value}(CASE WHEN ordinal IS NOT NULL THEN position END)::bigint AS position,
-           (CASE WHEN ordinal IS NULL THEN 0 ELSE journey_length END) AS journey_length, {output_columns}
-         FROM _credited"
+         SELECT user_id, model, credit, {value}position, journey_length, {output_columns} FROM _credited"
     ))
+}
+
+/// Returns whether an event counts as the touch at `index`: of those with one priority, the match with the longest lookback.
+fn format_kind(index: usize, touches: &[Touch], matchers: &[String]) -> String {
+    let get_rank = |index: usize| (touches[index].lookback, index);
+    let preferred_indexes = (0..touches.len())
+        .filter(|other| touches[*other].priority == touches[index].priority && get_rank(*other) > get_rank(index));
+    let exclusions = preferred_indexes.map(|other| format!(" AND ({}) IS NOT TRUE", matchers[other]));
+    format!("({}){}", matchers[index], String::from_iter(exclusions))
 }
 
 /// Returns the sort keys of the events of one user.
