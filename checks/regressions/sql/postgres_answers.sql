@@ -668,3 +668,53 @@ SELECT user_id, (array_agg(event_id ORDER BY 2, event_id))[2], string_agg(event_
 SELECT event_type, (array_agg(event_type ORDER BY 1))[1], (array_agg(event_type ORDER BY 1))[2], length(string_agg(event_id, ',' ORDER BY 1)), array_length(array_agg(event_id ORDER BY 2), 1) FROM ads GROUP BY 1
 SELECT (array_agg(event_type ORDER BY 1))[1], (array_agg(event_type ORDER BY 1))[2], length(string_agg(event_id, ',' ORDER BY 1)), count(event_id ORDER BY 1) FROM ads WHERE event_type = 'click'
 SELECT user_id, (array_agg(user_id ORDER BY 1))[1], (array_agg(user_id ORDER BY 1))[2], array_agg(user_id ORDER BY 1), string_agg(user_id, ',' ORDER BY 1) FROM ads GROUP BY 1
+-- Rows and nulls
+SELECT bid ISNULL, bid + 1 ISNULL AND is_mobile NOTNULL FROM ads
+SELECT (bid, channel) IS NULL, (bid + 1, channel) IS NOT NULL, ROW(bid, channel) = ROW(1, 'search'), ROW(bid, channel) >= (3, 'social'), (bid + 1, channel) IS DISTINCT FROM (NULL, 'video') FROM ads
+SELECT count(*) FROM ads WHERE (user_id, timestamp) IN (SELECT user_id, max(timestamp) FROM ads GROUP BY 1)
+SELECT count(*) FROM ads WHERE (user_id, channel) NOT IN (SELECT user_id, max(channel) FROM ads WHERE bid > 80 GROUP BY 1)
+SELECT (bid, channel) IN (VALUES (1, 'search'), (2, NULL)), (bid, channel) NOT IN (SELECT budget / 100, 'video' FROM campaigns) FROM ads
+SELECT channel FROM ads GROUP BY 1 HAVING (channel, max(bid)) IN (SELECT channel, bid FROM ads WHERE is_mobile)
+SELECT count(*) FROM campaigns c WHERE (campaign, budget / 100) IN (SELECT campaign, bid FROM ads WHERE ads.bid * 100 = c.budget)
+SELECT count(DISTINCT (timestamp::date, channel)) FROM ads
+-- Computed arrays
+SELECT 'video' = ANY (ARRAY[channel] || campaign), 'social' < ANY (array_append(ARRAY[channel], campaign)), channel <> ALL (string_to_array(campaign || ',video', ',')), channel = ANY (string_to_array('', ',')) FROM ads
+SELECT 'video' = ANY (channels), 'video' <> ANY (channels), 'video' = ALL (channels) FROM (SELECT array_agg(channel) AS channels FROM ads WHERE bid > 85 GROUP BY user_id) users
+SELECT channel = ANY (string_to_array('video,search', ',')) AND channel = ANY (string_to_array('social,a', ',')) FROM ads
+SELECT ARRAY[channel, campaign] @> ARRAY[campaign], string_to_array(campaign, '-') <@ string_to_array(campaign, '-'), ARRAY[channel] @> '{}' FROM ads
+SELECT array_remove(ARRAY[1, NULL], NULL)
+SELECT array_remove(ARRAY[channel, campaign, 'video'], channel) FROM ads
+SELECT (ARRAY[1, 2, 3])[bid % 3], (ARRAY[1, 2, 3])[bid % 3 : 2], (ARRAY[1, 2, 3])[2 : bid % 4], lpad(channel, bid::int % 4), rpad(channel, bid::int % 4, '-') FROM ads
+SELECT campaign LIKE ANY (ARRAY['%1', '%2']), campaign NOT ILIKE ALL ('{%1,C%2}'), campaign NOT LIKE ANY (ARRAY['%1', NULL]) FROM ads
+SELECT user_id, string_agg(DISTINCT channel, ','), array_agg(DISTINCT bid % 3) FROM ads GROUP BY 1
+SELECT campaign, part FROM campaigns, unnest(string_to_array(campaign, '-')) part
+SELECT campaign, number FROM campaigns CROSS JOIN LATERAL unnest(ARRAY[1, budget]) AS numbers(number)
+SELECT count(*) FROM ads WHERE channel = ANY (VALUES ('search'), ('video'))
+-- Common types
+SELECT round(1e2, 0), 1e3 * bid, 1.5e1 + bid, 1e2 / 8, 1e40 > bid, ceil(0.5), floor(-0.5) FROM ads
+SELECT CASE WHEN is_mobile THEN 100.0 ELSE '2.25' END, bid * 0.5 = '2.46', bid * 0.5 IN ('2.46', '3'), coalesce(bid * 0.5, '2.25'), bid + '1', coalesce(is_mobile, 't') FROM ads
+SELECT coalesce(timestamp::date, timestamp) AT TIME ZONE 'UTC', least(timestamp, date '2025-03-09'), ARRAY[timestamp::date, timestamp]::timestamptz[] = ARRAY[date_trunc('day', timestamp), timestamp], date_trunc('week', timestamp::date), coalesce(timestamp::date, '2025-01-01') FROM ads
+SELECT time AT TIME ZONE 'UTC' FROM (SELECT timestamp::date AS time FROM ads UNION SELECT timestamp FROM ads) times
+SELECT 1 UNION ALL SELECT '02'
+SELECT 2.25::numeric(20, 1) EXCEPT SELECT '2.25'
+SELECT lag(timestamp::date, 1, timestamptz '2025-01-01 10:00') OVER (PARTITION BY user_id ORDER BY event_id) FROM ads
+SELECT day FROM generate_series(date '2025-03-08', '2025-03-11', '12 hours') day
+SELECT day FROM generate_series(date '2025-03-08', date '2025-03-11', interval '1 day') day
+SELECT date_trunc('week', timestamp, 'Asia/Kolkata'), date_bin('2 days', timestamp, '2025-01-01') FROM ads
+-- Differences of timestamps
+SELECT timestamptz '2025-03-08 12:00' + (timestamp - '2025-03-01'), (timestamp - '2025-03-01') + timestamp, ((timestamp - '2025-03-01') + interval '1 hour')::text, -(timestamp - '2025-03-09') FROM ads
+SELECT event_id, rank() OVER (PARTITION BY user_id ORDER BY timestamp - '2025-03-09' DESC) FROM ads
+SELECT channel, percentile_cont(0.5) WITHIN GROUP (ORDER BY timestamp - '2025-03-09'), percentile_disc(0.5) WITHIN GROUP (ORDER BY timestamp), percentile_disc(0.3) WITHIN GROUP (ORDER BY campaign DESC), percentile_disc(0.7) WITHIN GROUP (ORDER BY bid) / 7 FROM ads GROUP BY 1
+-- Windows and aggregates of computed operands
+SELECT event_id, count(*) OVER (PARTITION BY (bid / 7, bid) < (3, 20)) FROM ads
+SELECT event_id, sum(bid / 7::float8) OVER (PARTITION BY user_id ORDER BY event_id ROWS 1 PRECEDING) = 0 FROM ads
+SELECT string_agg(DISTINCT (SELECT min(tier) FROM crm), ',' ORDER BY (SELECT min(tier) FROM crm)) FROM ads
+-- Repeated names, and the keys of DISTINCT ON
+SELECT *, budget FROM campaigns
+SELECT budget, c.*, c.campaign FROM campaigns c ORDER BY budget
+SELECT campaign, advertiser AS campaign, 1 AS number, 2 AS number FROM campaigns
+SELECT budget FROM campaigns WHERE (advertiser, budget) IN (SELECT advertiser, max(budget) FROM campaigns GROUP BY 1)
+SELECT budget FROM campaigns WHERE budget > ANY ((SELECT 105) UNION (SELECT 110))
+SELECT DISTINCT ON (campaign, advertiser) budget FROM campaigns ORDER BY advertiser, campaign
+SELECT * FROM (SELECT DISTINCT ON (channel, upper(campaign)) upper(campaign) AS name, channel FROM ads ORDER BY name) pairs
+SELECT '1 day' IS NOT DISTINCT FROM interval '1 day', bid * 0.5 IS DISTINCT FROM '2.46' FROM ads

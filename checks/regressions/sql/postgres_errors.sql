@@ -20,10 +20,9 @@ SELECT '\x41'::bytea
 SELECT x'1F'
 SELECT (ARRAY[1, 2, 3])[-1]
 SELECT (ARRAY[1, 2, 3])[2:-1]
-SELECT array_remove(ARRAY[1, NULL], NULL)
 SELECT to_char(timestamp '2025-03-02 10:00' - timestamp '2025-03-01', 'HH24:MI')
 SELECT timestamptz '2025-07-02 01:00Z' AT TIME ZONE 'CET'
-SELECT 1 UNION ALL SELECT '02'
+SELECT 1 UNION ALL SELECT advertiser FROM campaigns
 SELECT DISTINCT length FROM (VALUES (interval '24 hours'), (interval '1 day')) lengths(length)
 SELECT interval '1 day' / 0
 SELECT count(crm.*) FROM ads LEFT JOIN crm USING (user_id)
@@ -56,3 +55,13 @@ SELECT count(*) FROM ads WHERE bid = timestamp::date
 SELECT campaign::text[] FROM campaigns
 SELECT array_agg(DISTINCT user_id ORDER BY 1) FROM ads
 SELECT string_agg(DISTINCT event_type, ',' ORDER BY 1) FROM ads
+SELECT (bid, channel) BETWEEN (1, 'a') AND (5, 'z') FROM ads
+SELECT array_replace(ARRAY[channel], campaign, 'a') FROM ads
+SELECT width_bucket(bid, 0, 100, 5) FROM ads
+SELECT mode() WITHIN GROUP (ORDER BY channel) FROM ads
+SELECT percentile_cont(ARRAY[0.25, 0.5]) WITHIN GROUP (ORDER BY bid) FROM ads
+SELECT date_trunc('hour', timestamp, 'Asia/Kolkata') FROM ads
+SELECT date_trunc('hour', timestamp - timestamp) FROM ads
+SELECT (bid, channel) IN (SELECT budget FROM campaigns) FROM ads
+SELECT campaign, advertiser AS campaign FROM campaigns ORDER BY campaign
+SELECT budget FROM (SELECT *, budget + 1 AS budget FROM campaigns) raised

@@ -1,6 +1,6 @@
 """Compares the rows of generated statements on a cluster with those on PostgreSQL.
 
-python -m support.sql_check --seed 1 --count 10000 --jobs 4
+python -m support.sql_check --seed 1 --count 10000 --jobs 4 --generator nested
 """
 
 import argparse
@@ -12,6 +12,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import asdict, dataclass
+from datetime import datetime
 from decimal import Decimal
 from typing import Any
 
@@ -20,9 +21,14 @@ import psycopg
 from .harness import Cluster
 from .postgres_comparison import SPEND_SQL
 from .postgres_server import copy_tables, run_postgres
+from .sql_expression_generator import ExpressionGenerator
 from .sql_generator import StatementGenerator
 from .sql_oracle import EVENTS_SQL, TABLES, connect, create_oracle
 
+GENERATORS: dict[str, type[StatementGenerator | ExpressionGenerator]] = {
+    "nested": StatementGenerator,
+    "expressions": ExpressionGenerator,
+}
 TIME_ZONES = ["UTC", "America/New_York", "Asia/Tokyo"]
 # A larger result is skipped, since comparing it takes seconds and shows nothing new.
 MAX_ROW_COUNT = 20_000
@@ -59,8 +65,10 @@ def run_servers() -> Iterator[tuple[Cluster, str]]:
 
 
 def are_equal(value: Any, expected: Any) -> bool:
-    if isinstance(value, float) or isinstance(value, Decimal) and isinstance(expected, Decimal):
-        return expected is not None and math.isclose(value, expected, rel_tol=1e-11, abs_tol=1e-11)
+    if isinstance(value, float | Decimal) and isinstance(expected, int | float | Decimal):
+        return math.isclose(value, expected, rel_tol=1e-11, abs_tol=1e-11)
+    if isinstance(value, datetime) and isinstance(expected, datetime) and value.tzinfo and expected.tzinfo:
+        return value.timestamp() == expected.timestamp()
     return bool(value == expected)
 
 
@@ -76,8 +84,17 @@ def describe_difference(rows: list[Any], expected_rows: list[Any], is_ordered: b
     return f"{len(rows)} rows for {len(expected_rows)}; first actual and expected row that differ: {first_pair}"
 
 
-def check_statement(connection: psycopg.Connection[Any], postgres: psycopg.Connection[Any], seed: str) -> Outcome:
-    generator = StatementGenerator(seed)
+def fetch_without_sorts(postgres: psycopg.Connection[Any], sql: str) -> list[Any]:
+    """PostgreSQL 15 can omit the ORDER BY above sorted grouping sets that have one column under two names."""
+    with postgres.transaction():
+        postgres.execute("SET LOCAL enable_sort = off; SET LOCAL statement_timeout = 0")
+        return postgres.execute(sql).fetchall()
+
+
+def check_statement(
+    connection: psycopg.Connection[Any], postgres: psycopg.Connection[Any], generator_name: str, seed: str
+) -> Outcome:
+    generator = GENERATORS[generator_name](seed)
     sql, is_ordered = generator.generate_statement()
     setting = f"SET timezone = '{generator.choose(TIME_ZONES)}'"
     try:
@@ -95,23 +112,28 @@ def check_statement(connection: psycopg.Connection[Any], postgres: psycopg.Conne
     except psycopg.Error as error:
         return Outcome("refused" if str(error).startswith("not supported") else "error", seed, sql, str(error))
     difference = describe_difference(rows, cursor.fetchall(), is_ordered)
+    if difference and not describe_difference(rows, fetch_without_sorts(postgres, sql), is_ordered):
+        return Outcome("skipped", seed, sql, f"only another plan of PostgreSQL has these rows; {difference}")
     return Outcome("wrong" if difference else "right", seed, sql, difference and f"{setting}: {difference}")
 
 
-def check_statements(servers: tuple[Cluster, str], seeds: list[str], node_index: int) -> Iterator[Outcome]:
+def check_statements(
+    servers: tuple[Cluster, str], generator_name: str, seeds: list[str], node_index: int
+) -> Iterator[Outcome]:
     cluster, postgres_address = servers
     with (
         connect(cluster, node_index % cluster.node_count, prepare_threshold=None) as connection,
         psycopg.connect(postgres_address, autocommit=True, options="-c statement_timeout=1s -c jit=off") as postgres,
     ):
         for seed in seeds:
-            yield check_statement(connection, postgres, seed)
+            yield check_statement(connection, postgres, generator_name, seed)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(
         description="Prints each statement that is not right as JSON, and then the counts."
     )
+    parser.add_argument("--generator", choices=GENERATORS, default="nested")
     parser.add_argument("--seed", default="1")
     parser.add_argument("--count", type=int, default=1000)
     parser.add_argument("--jobs", type=int, default=4)
@@ -120,7 +142,7 @@ def main() -> None:
 
     def run_job(index: int) -> Counter[str]:
         counts: Counter[str] = Counter()
-        for outcome in check_statements(servers, seeds[index :: arguments.jobs], index):
+        for outcome in check_statements(servers, arguments.generator, seeds[index :: arguments.jobs], index):
             counts[outcome.kind] += 1
             if outcome.kind != "right":
                 print(json.dumps(asdict(outcome)) + "\n", end="", flush=True)

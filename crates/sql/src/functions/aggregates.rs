@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::ArrayRef;
 use datafusion::arrow::datatypes::{DataType, FieldRef};
-use datafusion::common::ScalarValue;
+use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::utils::AggregateOrderSensitivity;
 use datafusion::logical_expr::{
-    Accumulator, AggregateUDF, AggregateUDFImpl, Expr, Signature, WindowFunctionDefinition,
+    Accumulator, AggregateUDF, AggregateUDFImpl, Expr, ExprSchemable, Signature, WindowFunctionDefinition,
 };
 
 use super::ordered_item::create_ordered_item;
@@ -20,7 +20,7 @@ use crate::error::Result;
 pub(crate) const STATISTIC_PREFIXES: [&str; 5] = ["stddev", "var", "covar", "corr", "regr"];
 
 /// Returns whether it changed `call`.
-pub(super) fn correct_aggregate(call: &mut Expr) -> bool {
+pub(super) fn correct_aggregate(call: &mut Expr, schema: &DFSchema) -> bool {
     let function = match call {
         Expr::AggregateFunction(call) if let Some(function) = create_ordered_item(call) => {
             call.func = function.into();
@@ -38,12 +38,24 @@ pub(super) fn correct_aggregate(call: &mut Expr) -> bool {
             {
                 function
             }
+            WindowFunctionDefinition::AggregateUDF(function)
+                if ["sum", "avg"].contains(&function.name())
+                    && call.params.args.iter().any(|value| has_rounding_errors(value, schema)) =>
+            {
+                function
+            }
             _ => return false,
         },
         _ => return false,
     };
     *function = Arc::new(CorrectedAggregate(function.clone()).into());
     true
+}
+
+/// Returns whether subtracting `value` from a sum may leave a remainder.
+fn has_rounding_errors(value: &Expr, schema: &DFSchema) -> bool {
+    let is_integer = matches!(value, Expr::Cast(cast) if cast.expr.get_type(schema).is_ok_and(|it| it.is_integer()));
+    !is_integer && value.get_type(schema).is_ok_and(|value_type| value_type.is_floating())
 }
 
 /// It sorts its own values, and has a [`FrameAccumulator`].

@@ -3,14 +3,20 @@
 use std::sync::Arc;
 
 use datafusion::arrow::array::{AsArray, StringViewArray};
-use datafusion::arrow::datatypes::{DataType, Float64Type};
+use datafusion::arrow::datatypes::{DataType, Float64Type, Int64Type};
 use datafusion::common::exec_err;
 use datafusion::logical_expr::{ColumnarValue, ScalarUDF};
 
 use super::kernel::create_kernel;
 
-pub(super) fn list_argument_functions() -> [ScalarUDF; 2] {
+pub(super) fn list_argument_functions() -> [ScalarUDF; 3] {
     [
+        // A negative subscript would count from the end, and a negative length of `lpad` would wrap.
+        create_kernel("clamp_to_zero", vec![DataType::Int64], DataType::Int64, |arguments| {
+            let numbers = arguments[0].to_array(1)?;
+            let numbers = numbers.as_primitive::<Int64Type>().unary::<_, Int64Type>(|number| number.max(0));
+            Ok(ColumnarValue::Array(Arc::new(numbers)))
+        }),
         create_kernel("check_logarithm", vec![DataType::Float64], DataType::Float64, |arguments| {
             let numbers = arguments[0].to_array(1)?;
             match numbers.as_primitive::<Float64Type>().iter().flatten().find(|number| *number <= 0.0) {

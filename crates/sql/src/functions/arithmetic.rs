@@ -20,6 +20,7 @@ use datafusion::physical_expr_common::datum;
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 use userseq_model::Amount;
 
+use super::common_types::find_common_type;
 use super::date_part::create_date_part;
 use super::intervals::{INTERVAL_TYPE, is_interval, scale_interval};
 use super::rewrite::rewrite_expressions;
@@ -33,12 +34,29 @@ const WIDE_INTEGER_TYPE: DataType = DataType::Decimal128(28, 0);
 
 const MAX_PRODUCT_SCALE: i8 = 2 * Amount::PLACE_COUNT as i8;
 
+/// The planner has no hook for `-x`, so `x` becomes the left operand of this operator, which no statement can spell.
+pub(crate) const NEGATION_OPERATOR: &str = "negate operand";
+
 /// Chooses the types of operands as PostgreSQL does.
 #[derive(Debug)]
 pub(super) struct OperandTypes;
 
 impl ExprPlanner for OperandTypes {
     fn plan_binary_op(&self, mut raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
+        if matches!(&raw.op, BinaryOperator::Custom(name) if name == NEGATION_OPERATOR) {
+            return Ok(PlannerResult::Planned(match raw.left.get_type(schema) {
+                Ok(value_type @ DataType::Duration(_)) => scale_interval((raw.left, &value_type), false, lit(-1.0)),
+                Ok(DataType::UInt64) => -cast(raw.left, DataType::Int64),
+                _ => -raw.left,
+            }));
+        }
+        // DataFusion would add to an interval without regard to the time zone.
+        if raw.op == BinaryOperator::Plus
+            && raw.left.get_type(schema).is_ok_and(|it| is_interval(&it))
+            && matches!(raw.right.get_type(schema), Ok(DataType::Timestamp(..) | DataType::Date32))
+        {
+            std::mem::swap(&mut raw.left, &mut raw.right);
+        }
         let (Ok(left_type), Ok(right_type)) = (raw.left.get_type(schema), raw.right.get_type(schema)) else {
             return Ok(PlannerResult::Original(raw));
         };
@@ -80,7 +98,14 @@ impl ExprPlanner for OperandTypes {
                 (_, DataType::Timestamp(..)) if is_untyped && raw.op == BinaryOperator::Plus => {
                     *operand = cast(operand.clone(), INTERVAL_TYPE);
                 }
-                (_, DataType::Boolean) if is_untyped => *operand = cast(operand.clone(), DataType::Boolean),
+                _ if is_untyped
+                    && (other_type.is_numeric()
+                        || *other_type == DataType::Boolean
+                        || raw.op == BinaryOperator::Minus)
+                    && let Some(common_type) = find_common_type(&[own_type.clone(), other_type.clone()]) =>
+                {
+                    *operand = cast(operand.clone(), common_type);
+                }
                 // The float would become a decimal, which has a smaller range.
                 (DataType::Decimal128(..), DataType::Float32 | DataType::Float64) => {
                     *operand = cast(operand.clone(), DataType::Float64);

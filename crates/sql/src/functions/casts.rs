@@ -14,7 +14,7 @@ use datafusion::optimizer::AnalyzerRule;
 use datafusion::sql::sqlparser::ast::{self, ExactNumberInfo, TimezoneInfo};
 use datafusion_pg_catalog::pg_catalog::oid_type_planner::PgOidTypePlanner;
 
-use super::intervals::{compare_lengths, convert_to_duration, is_interval, sort_by_lengths};
+use super::intervals::{compare_lengths, convert_to_duration, is_interval, sort_by_lengths, split_days};
 use super::kernel::apply_kernel;
 use super::optimizer_guards::guard_expression;
 use super::rewrite::rewrite_expressions;
@@ -88,9 +88,11 @@ fn rewrite_conversion(mut expression: Expr, schema: &DFSchema) -> Result<Transfo
             if matches!(binary.op, Operator::Plus | Operator::Minus)
                 && let Ok(DataType::Timestamp(unit, Some(zone))) = binary.left.get_type(schema)
                 && &*zone != "UTC"
-                && matches!(binary.right.get_type(schema), Ok(DataType::Interval(_))) =>
+                && let Some(interval_type) = binary.right.get_type(schema).ok().filter(is_interval) =>
         {
-            let sum = add_local_interval((*binary.left.clone(), zone.clone()), binary.op, *binary.right.clone());
+            let interval = *binary.right.clone();
+            let interval = if matches!(interval_type, DataType::Duration(_)) { split_days(interval) } else { interval };
+            let sum = add_local_interval((*binary.left.clone(), zone.clone()), binary.op, interval);
             return Ok(Transformed::yes(cast(sum, DataType::Timestamp(unit, Some(zone)))));
         }
         // Arrow would convert each time to a date and back, although all days of UTC have one length.
@@ -160,6 +162,7 @@ fn rewrite_conversion(mut expression: Expr, schema: &DFSchema) -> Result<Transfo
         (Ok(source_type), DataType::Interval(_)) if source_type.is_string() && is_strict_cast => {
             parse_interval(operand.clone())
         }
+        (Ok(DataType::Duration(_)), DataType::Interval(_)) => split_days(operand.clone()),
         (Ok(DataType::Timestamp(_, Some(zone))), DataType::Timestamp(_, None)) if &*zone != "UTC" => {
             convert_time_zone(operand.clone(), zone)
         }

@@ -22,8 +22,9 @@ pub(super) const INTERVAL_TYPE: DataType = DataType::Interval(IntervalUnit::Mont
 /// The type of the difference of two timestamps.
 pub(super) const DURATION_TYPE: DataType = DataType::Duration(TimeUnit::Microsecond);
 pub(super) const DAYS_PER_MONTH: i64 = 30;
+const SPLIT_DAYS_FUNCTION_NAME: &str = "split_days";
 
-pub(super) fn is_interval(data_type: &DataType) -> bool {
+pub(crate) fn is_interval(data_type: &DataType) -> bool {
     matches!(data_type, DataType::Interval(_) | DataType::Duration(_))
 }
 
@@ -77,7 +78,10 @@ pub(super) fn sort_by_lengths(mut plan: LogicalPlan) -> Result<Transformed<Logic
 
 fn measure_interval(interval: Expr, schema: &DFSchema) -> Expr {
     match interval {
-        Expr::Cast(cast) if cast.expr.get_type(schema).is_ok_and(|it| it == DURATION_TYPE) => *cast.expr,
+        Expr::Cast(cast) if cast.expr.get_type(schema).is_ok_and(|it| it == INTERVAL_TYPE) => {
+            measure_interval(*cast.expr, schema)
+        }
+        Expr::ScalarFunction(mut call) if call.name() == SPLIT_DAYS_FUNCTION_NAME => call.args.remove(0),
         interval => apply_kernel("interval_length", (interval, INTERVAL_TYPE), DURATION_TYPE, |intervals| {
             let measure = |interval| count_microseconds(interval).ok_or_else(create_range_error);
             Ok(Arc::new(
@@ -87,6 +91,16 @@ fn measure_interval(interval: Expr, schema: &DFSchema) -> Expr {
             ))
         }),
     }
+}
+
+/// Returns the interval of `duration`, a difference of timestamps. Each 24 hours become a day, where Arrow's cast keeps hours.
+pub(super) fn split_days(duration: Expr) -> Expr {
+    apply_kernel(SPLIT_DAYS_FUNCTION_NAME, (duration, DURATION_TYPE), INTERVAL_TYPE, |durations| {
+        let split = |length: i64| {
+            IntervalMonthDayNano::new(0, (length / MICROS_PER_DAY) as i32, length % MICROS_PER_DAY * 1000)
+        };
+        Ok(Arc::new(durations.as_primitive::<DurationMicrosecondType>().unary::<_, IntervalMonthDayNanoType>(split)))
+    })
 }
 
 fn count_microseconds(interval: IntervalMonthDayNano) -> Option<i64> {

@@ -2,12 +2,13 @@
 
 pub(crate) mod aggregates;
 mod arguments;
-mod arithmetic;
-pub(crate) mod case_types;
+pub(crate) mod arithmetic;
 pub(crate) mod casts;
+pub(crate) mod common_types;
+pub(crate) mod compare_items;
 pub(crate) mod count_users;
 mod date_part;
-mod intervals;
+pub(crate) mod intervals;
 pub(crate) mod kernel;
 pub(crate) mod labels;
 pub(crate) mod optimizer_guards;
@@ -39,7 +40,7 @@ pub(crate) fn install_functions(state: SessionState) -> Result<SessionState> {
         .with_analyzer_rule(Arc::new(casts::CastRules))
         .with_analyzer_rule(Arc::new(FunctionCharges));
     builder.expr_planners().get_or_insert_default().insert(0, Arc::new(arithmetic::OperandTypes));
-    builder.expr_planners().get_or_insert_default().insert(0, Arc::new(case_types::CaseTypes));
+    builder.expr_planners().get_or_insert_default().insert(0, Arc::new(common_types::CommonTypes));
     let mut state = builder.build();
     let version = format!("PostgreSQL {POSTGRES_VERSION} (userseq {})", env!("CARGO_PKG_VERSION"));
     let get_version = Arc::new(move |_: &[ColumnarValue]| Ok(ColumnarValue::Scalar(version.as_str().into())));
@@ -52,6 +53,9 @@ pub(crate) fn install_functions(state: SessionState) -> Result<SessionState> {
     }
     state.register_udf(regexp_match::create_regexp_match().into())?;
     state.register_udf(labels::create_label_function().into())?;
+    for function in compare_items::list_item_functions() {
+        state.register_udf(function.into())?;
+    }
     state.register_udf(tie_key::create_tie_key().into())?;
     for is_continuous in [false, true] {
         state.register_udaf(percentiles::create_percentile(is_continuous).into())?;

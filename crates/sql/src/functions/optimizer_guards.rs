@@ -10,6 +10,7 @@ use datafusion::logical_expr::{
 };
 
 use super::aggregates::correct_aggregate;
+use super::compare_items::COMPARE_ITEMS_FUNCTION_NAME;
 use super::kernel::apply_kernel;
 use super::rounding::unify_zeros;
 use crate::error::Result;
@@ -18,7 +19,7 @@ pub(crate) const NULLABLE_FUNCTION_NAME: &str = "nullable";
 
 pub(super) fn guard_expression(mut expression: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     use Operator::{RegexIMatch, RegexMatch, RegexNotIMatch, RegexNotMatch};
-    let is_changed = correct_aggregate(&mut expression) | unify_zeros(&mut expression, schema);
+    let is_changed = correct_aggregate(&mut expression, schema) | unify_zeros(&mut expression, schema);
     match &mut expression {
         // Two lists without a common item would become true or false, also for null.
         Expr::BinaryExpr(BinaryExpr { left, op: Operator::And | Operator::Or, right })
@@ -115,6 +116,7 @@ fn has_calendar_offset(bound: &WindowFrameBound) -> bool {
 fn may_become_list(test: &Expr) -> bool {
     match test {
         Expr::Not(test) => may_become_list(test),
+        Expr::ScalarFunction(call) => call.name() == COMPARE_ITEMS_FUNCTION_NAME,
         test => matches!(test, Expr::InList(_) | Expr::BinaryExpr(BinaryExpr { op: Operator::Or, .. })),
     }
 }

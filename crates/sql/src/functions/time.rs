@@ -54,7 +54,7 @@ pub(super) fn translate_format(format: &Expr) -> Result<Expr> {
     while !rest.is_empty() {
         let (pattern, replacement) = match FORMAT_PATTERNS.into_iter().find(|(pattern, _)| rest.starts_with(pattern)) {
             Some(pair) if !rest.starts_with("SSSS") => pair,
-            None if rest.starts_with(['-', '/', ':', '.', ' ']) => (&rest[..1], &rest[..1]),
+            None if rest.starts_with(['-', '/', ':', '.', ',', ' ']) => (&rest[..1], &rest[..1]),
             _ => {
                 let patterns = FORMAT_PATTERNS.map(|(pattern, _)| pattern).join(", ");
                 return not_impl_err!("{rest:?} in a format of times; use {patterns}");

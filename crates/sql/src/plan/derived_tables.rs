@@ -11,6 +11,7 @@ use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercion;
 use datafusion::sql::sqlparser::ast::{self, Ident, TableAlias, TableFactor};
 
+use super::operand_types::unify_union;
 use super::operators::{add_projection, list_columns};
 use crate::error::Result;
 use crate::relations::stored::DECIMAL_TYPE;
@@ -81,7 +82,10 @@ fn correct_schema(plan: LogicalPlan, context: &dyn RelationPlannerContext) -> Re
         return Ok(plan);
     }
     // Coercion fails on some parameters whose types are unknown. Any real error recurs later.
-    let coerce = || TypeCoercion::new().analyze(plan.clone(), context.context_provider().options()).ok();
+    let coerce = || {
+        let plan = plan.clone().transform_up(unify_union).ok()?.data;
+        TypeCoercion::new().analyze(plan, context.context_provider().options()).ok()
+    };
     let schema = has_mixed_union.then(coerce).flatten().map_or(plan.schema().clone(), |plan| plan.schema().clone());
     let schema = DFSchema::clone(&schema).with_functional_dependencies(FunctionalDependencies::empty())?;
     Projection::try_new_with_schema(list_columns(&plan), Arc::new(plan), schema.into()).map(LogicalPlan::Projection)

@@ -6,8 +6,9 @@
 //! - Each key of a plain aggregation has a new name, so that no functional dependency can remove it.
 //! - No join matches nulls by its keys. `IS NOT DISTINCT FROM` stays in its filter until the plan is optimized.
 //! - A sort has only columns as its keys, and lies directly below a limit or the result's projection.
+//! - A window has only columns as its keys. DataFusion does not recognize every expression in the order of its input.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::mem::take;
 use std::sync::Arc;
 
@@ -15,7 +16,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchemaRef, JoinType, NullEquality, not_impl_err, plan_err};
 use datafusion::functions_aggregate::expr_fn::first_value;
 use datafusion::functions_aggregate::first_last::first_value_udaf;
-use datafusion::logical_expr::utils::{conjunction, grouping_set_to_exprlist, split_conjunction_owned};
+use datafusion::logical_expr::utils::{conjunction, grouping_set_to_exprlist, merge_schema, split_conjunction_owned};
 use datafusion::logical_expr::{
     Aggregate, Distinct, DistinctOn, Expr, GroupingSet, Join, Limit, LogicalPlan, LogicalPlanBuilder, Operator,
     SortExpr, Unnest, Values, Window, binary_expr, lit,
@@ -26,6 +27,7 @@ use super::divisions::guard_divisors;
 use super::lateral_joins::{filter_outer_rows, is_lateral};
 use super::operators::{add_projection, add_sort, append_columns, create_union, has_subquery};
 use crate::error::Result;
+use crate::functions::common_types::convert_operands;
 use crate::functions::labels::LABEL_FUNCTION_NAME;
 
 /// A correlated subquery may copy its outer rows' plan, so each level of nesting can double the operators.
@@ -202,9 +204,11 @@ impl Normalizer {
             }
             LogicalPlan::Window(window) => {
                 let mut input = self.normalize_input(&window.input)?;
-                let calls = self.normalize_expressions(&window.window_expr, &mut input)?;
+                let mut calls = self.normalize_expressions(&window.window_expr, &mut input)?;
+                let definitions = self.replace_by_columns(calls.iter_mut().flat_map(list_window_keys));
                 let (columns, calls) = self.name_expressions(calls);
-                let plan = LogicalPlan::Window(Window::try_new(calls, input.plan.into())?);
+                let plan =
+                    LogicalPlan::Window(Window::try_new(calls, append_columns(input.plan, definitions)?.into())?);
                 Ok(Relation { plan, columns: [input.namespace.columns, columns].concat(), order: Vec::new() })
             }
             LogicalPlan::Aggregate(aggregate) => self.normalize_aggregate(aggregate),
@@ -301,6 +305,20 @@ impl Normalizer {
         (expressions.into_iter().map(name_expression).collect(), definitions)
     }
 
+    /// Replaces each of `operands` that is computed by a new column, equal ones by the same. Returns the definitions of those.
+    fn replace_by_columns<'a>(&mut self, operands: impl Iterator<Item = &'a mut Expr>) -> Vec<Expr> {
+        let (mut columns, mut definitions) = (HashMap::new(), Vec::new());
+        for operand in operands {
+            let column = columns.entry(take(operand)).or_insert_with_key(|operand| {
+                let (mut columns, new_definitions) = self.name_computed_expressions(vec![operand.clone()]);
+                definitions.extend(new_definitions);
+                columns.remove(0)
+            });
+            *operand = Expr::Column(column.clone());
+        }
+        definitions
+    }
+
     fn normalize_projection(&mut self, input: &LogicalPlan, expressions: &[Expr]) -> Result<Relation> {
         let mut input = self.normalize_input(input)?;
         let expressions = self.normalize_expressions(expressions, &mut input)?;
@@ -319,6 +337,10 @@ impl Normalizer {
         let original_keys = grouping_set_to_exprlist(&aggregate.group_expr)?;
         let keys = self.normalize_expressions(original_keys.iter().copied(), &mut input)?;
         let mut calls = self.normalize_expressions(&aggregate.aggr_expr, &mut input)?;
+        calls.iter_mut().for_each(order_distinct_values);
+        // Each copy of a subquery becomes another stage, and the order of a DISTINCT aggregate would differ from its argument.
+        let operands = calls.iter_mut().flat_map(list_distinct_operands).filter(|it| has_subquery([&**it]));
+        input.plan = append_columns(input.plan, self.replace_by_columns(operands))?;
         let (key_columns, mut keys) = self.name_expressions(keys);
         let find_key = |original: &Expr| match original_keys.iter().position(|key| *key == original) {
             Some(index) => Ok(Expr::Column(key_columns[index].clone())),
@@ -424,11 +446,11 @@ impl Normalizer {
         let (mut right, mut conditions) = (right?, Vec::new());
         let do_nulls_match = join.null_equality == NullEquality::NullEqualsNull;
         for (left_key, right_key) in &join.on {
-            conditions.push(binary_expr(
-                self.resolve_columns(left_key, &[&left.namespace])?,
-                if do_nulls_match { Operator::IsNotDistinctFrom } else { Operator::Eq },
-                self.resolve_columns(right_key, &[&right.namespace])?,
-            ));
+            let mut left_key = self.resolve_columns(left_key, &[&left.namespace])?;
+            let mut right_key = self.resolve_columns(right_key, &[&right.namespace])?;
+            convert_operands(vec![&mut left_key, &mut right_key], &merge_schema(&[&left.plan, &right.plan]), |_| true);
+            let operator = if do_nulls_match { Operator::IsNotDistinctFrom } else { Operator::Eq };
+            conditions.push(binary_expr(left_key, operator, right_key));
         }
         if let Some(filter) = &join.filter {
             let filter = self.resolve_columns(filter, &[&left.namespace, &right.namespace])?;
@@ -454,5 +476,32 @@ impl Normalizer {
             self.filter_input(&mut input, condition)?;
         }
         Ok(Relation { plan: input.plan, columns: input.namespace.columns, order: input.order })
+    }
+}
+
+fn list_window_keys(call: &mut Expr) -> Vec<&mut Expr> {
+    let Expr::WindowFunction(call) = call else { return Vec::new() };
+    call.params.partition_by.iter_mut().chain(call.params.order_by.iter_mut().map(|key| &mut key.expr)).collect()
+}
+
+/// Returns the arguments and sort keys of `call`, if it is an aggregate with `DISTINCT`.
+fn list_distinct_operands(call: &mut Expr) -> Vec<&mut Expr> {
+    match call {
+        Expr::AggregateFunction(call) if call.params.distinct => {
+            call.params.args.iter_mut().chain(call.params.order_by.iter_mut().map(|key| &mut key.expr)).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+/// Sorts the values of `call` if it lists distinct ones in no stated order, as PostgreSQL does. Equal sets are then equal values.
+fn order_distinct_values(call: &mut Expr) {
+    if let Expr::AggregateFunction(call) = call
+        && ["array_agg", "string_agg"].contains(&call.func.name())
+        && call.params.distinct
+        && call.params.order_by.is_empty()
+        && let Some(value) = call.params.args.first().filter(|value| !value.is_volatile())
+    {
+        call.params.order_by.push(value.clone().sort(true, false));
     }
 }

@@ -1,32 +1,62 @@
 //! Handles the mixed types that DataFusion would coerce otherwise than PostgreSQL, outside binary operators.
 
-use datafusion::arrow::datatypes::DataType;
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, ScalarValue, not_impl_err};
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, cast, lit};
+use datafusion::logical_expr::{
+    Case, Expr, ExprSchemable, LogicalPlan, Projection, Union, WindowFrame, WindowFrameBound, WindowFrameUnits, cast,
+    lit,
+};
 
+use super::operators::list_columns;
 use crate::error::Result;
+use crate::functions::common_types::{find_common_type, unify_operands};
+use crate::functions::intervals::is_interval;
 use crate::functions::rewrite::rewrite_expressions;
 
 pub(super) fn resolve_mixed_types(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let resolve_operands =
-        |expression, schema: &DFSchema| compare_as_floats(expression, schema)?.transform_data(narrow_place_count);
-    let resolve_operator = |plan| check_union(&plan).and_then(|()| rewrite_expressions(plan, resolve_operands));
+    let resolve_operands = |expression, schema: &DFSchema| {
+        unify_compared_values(expression, schema)?
+            .transform_data(narrow_place_count)?
+            .transform_data(|expression| adapt_operand(expression, schema))
+    };
+    let resolve_operator = |plan| unify_union(plan)?.transform_data(|plan| rewrite_expressions(plan, resolve_operands));
     Ok(plan.transform_up_with_subqueries(resolve_operator)?.data)
 }
 
-/// The numbers would become text.
-fn check_union(plan: &LogicalPlan) -> Result<()> {
-    let LogicalPlan::Union(union) = plan else { return Ok(()) };
+/// Converts the columns of the operands of `plan` to their common types, if it is a union.
+pub(super) fn unify_union(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let LogicalPlan::Union(union) = &plan else { return Ok(Transformed::no(plan)) };
+    // A cast lies directly on a quoted constant, where a view can bind its time zone.
+    let split_outputs = |input: &Arc<LogicalPlan>| match &**input {
+        LogicalPlan::Projection(projection) => (projection.input.clone(), projection.expr.clone()),
+        _ => (input.clone(), list_columns(input)),
+    };
+    let (inputs, mut outputs): (Vec<_>, Vec<_>) = union.inputs.iter().map(split_outputs).unzip();
+    let mut is_changed = false;
     for (index, field) in union.schema.fields().iter().enumerate() {
-        let has_type = |test: fn(&DataType) -> bool| {
-            union.inputs.iter().any(|input| test(input.schema().field(index).data_type()))
-        };
-        if has_type(DataType::is_numeric) && has_type(DataType::is_string) {
+        let types = Vec::from_iter(union.inputs.iter().map(|input| input.schema().field(index).data_type().clone()));
+        let is_constant = |columns: &Vec<Expr>| columns[index].clone().unalias().as_literal().is_some();
+        let has_text = outputs.iter().zip(&types).any(|(columns, it)| it.is_string() && !is_constant(columns));
+        // The numbers would become text.
+        if has_text && types.iter().any(DataType::is_numeric) {
             return not_impl_err!("a UNION of numbers and text in the column {}; cast one of them", field.name());
         }
+        let Some(common_type) = find_common_type(&types).filter(|_| !has_text) else { continue };
+        for (columns, _) in outputs.iter_mut().zip(types).filter(|(_, own_type)| *own_type != common_type) {
+            let (table, name) = columns[index].qualified_name();
+            columns[index] = cast(columns[index].clone().unalias(), common_type.clone()).alias_qualified(table, name);
+            is_changed = true;
+        }
     }
-    Ok(())
+    if !is_changed {
+        return Ok(Transformed::no(plan));
+    }
+    let project_input = |(input, columns)| Ok(Arc::new(LogicalPlan::Projection(Projection::try_new(columns, input)?)));
+    let inputs = inputs.into_iter().zip(outputs).map(project_input).collect::<Result<_>>()?;
+    Ok(Transformed::yes(LogicalPlan::Union(Union::try_new_with_loose_types(inputs)?)))
 }
 
 /// Gives the constant second argument of `round` the type of its parameter. Behind a cast, it would not determine the scale
@@ -44,17 +74,42 @@ fn narrow_place_count(mut expression: Expr) -> Result<Transformed<Expr>> {
     Ok(Transformed::no(expression))
 }
 
-/// Beside a decimal, a float would be rounded to one.
-fn compare_as_floats(mut expression: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+fn unify_compared_values(mut expression: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     let operands: Vec<&mut Expr> = match &mut expression {
         Expr::Between(test) => vec![&mut test.expr, &mut test.low, &mut test.high],
         Expr::InList(test) => test.list.iter_mut().chain([&mut *test.expr]).collect(),
-        _ => Vec::new(),
+        Expr::Case(Case { expr: Some(value), when_then_expr, .. }) => {
+            when_then_expr.iter_mut().map(|(test, _)| &mut **test).chain([&mut **value]).collect()
+        }
+        _ => return Ok(Transformed::no(expression)),
     };
-    let has_type = |operand: &Expr, test: fn(&DataType) -> bool| operand.get_type(schema).is_ok_and(|it| test(&it));
-    let has_float = operands.iter().any(|operand| has_type(operand, DataType::is_floating));
-    for operand in operands.into_iter().filter(|operand| has_float && has_type(operand, DataType::is_decimal)) {
-        *operand = cast(operand.clone(), DataType::Float64);
+    let is_changed = unify_operands(operands, schema);
+    Ok(Transformed::new_transformed(expression, is_changed))
+}
+
+/// DataFusion has no digit for the carry of `ceil(0.5)`, and cannot order a `RANGE` frame by an interval.
+fn adapt_operand(mut expression: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    match &mut expression {
+        Expr::ScalarFunction(call)
+            if ["ceil", "floor"].contains(&call.name())
+                && let [value] = &call.args[..]
+                && let Ok(DataType::Decimal128(precision @ ..DECIMAL128_MAX_PRECISION, scale)) =
+                    value.get_type(schema) =>
+        {
+            call.args[0] = cast(value.clone(), DataType::Decimal128(precision + 1, scale));
+        }
+        Expr::WindowFunction(call)
+            if call.params.window_frame.units == WindowFrameUnits::Range
+                && let Some(key) = call.params.order_by.first()
+                && key.expr.get_type(schema).is_ok_and(|key_type| is_interval(&key_type)) =>
+        {
+            let WindowFrame { start_bound, end_bound, .. } = &call.params.window_frame;
+            if [start_bound, end_bound].iter().any(|it| !it.is_unbounded() && **it != WindowFrameBound::CurrentRow) {
+                return not_impl_err!("RANGE with an offset over intervals; order by extract(epoch FROM ...)");
+            }
+            call.params.window_frame.units = WindowFrameUnits::Groups;
+        }
+        _ => return Ok(Transformed::no(expression)),
     }
-    Ok(Transformed::new_transformed(expression, has_float))
+    Ok(Transformed::yes(expression))
 }

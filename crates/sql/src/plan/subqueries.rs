@@ -10,10 +10,10 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, JoinType, ScalarValue, Spans, exec_err, not_impl_err};
 use datafusion::functions_aggregate::expr_fn::{bool_or, count, first_value};
 use datafusion::logical_expr::expr::SetQuantifier;
-use datafusion::logical_expr::utils::{split_conjunction, split_conjunction_owned};
+use datafusion::logical_expr::utils::{conjunction, merge_schema, split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
     Distinct, Expr, ExprSchemable, FetchType, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, TableSource,
-    binary_expr, cast, lit, not, when,
+    binary_expr, lit, not, when,
 };
 
 use super::dependent_join::{DependentJoin, has_at_most_one_row};
@@ -21,8 +21,11 @@ use super::normalize::{Input, Normalizer, Relation};
 use super::operators::{add_filter, add_projection, has_subquery, is_subquery, list_free_columns};
 use super::repeatable::make_repeatable;
 use crate::error::Result;
+use crate::functions::common_types::unify_operands;
+use crate::functions::compare_items::COMPARE_ITEMS_FUNCTION_NAME;
 use crate::functions::kernel::apply_kernel;
 use crate::functions::optimizer_guards::declare_nullable;
+use crate::statement::row_comparisons::ROW_ITEMS_NAME;
 
 /// `value operator ANY (subquery)`, or its negation.
 struct Quantified<'a> {
@@ -173,6 +176,10 @@ impl Normalizer {
     /// Returns the value of `test`. If it `is_filter`, returns instead what remains to be tested after the join.
     fn join_quantified(&mut self, test: Quantified, input: &mut Input, is_filter: bool) -> Result<Option<Expr>> {
         let value = if is_filter { self.replace_subqueries(test.value.clone(), input)? } else { test.value.clone() };
+        if let (Expr::ScalarFunction(row), Some(items)) = (&value, find_row_items(&test.subquery.subquery)) {
+            let relation = self.normalize_subquery(items, from_ref(&input.namespace))?;
+            return self.join_rows((&row.args, relation), input, test.is_negated, is_filter);
+        }
         let relation = self.normalize_subquery(&test.subquery.subquery, from_ref(&input.namespace))?;
         let (mut plan, item) = (relation.plan, Expr::Column(relation.columns[0].clone()));
         let fields = [value.to_field(input.plan.schema())?.1, item.to_field(plan.schema())?.1];
@@ -181,10 +188,8 @@ impl Normalizer {
             plan = make_repeatable(add_projection(plan, [item.clone()])?)?;
             is_unknown = Some(self.join_null_test(value.clone(), &plan, input)?);
         }
-        // Beside a decimal, a float would be rounded to one.
-        let is_float =
-            fields.iter().any(|it| it.data_type().is_floating()) && fields.iter().any(|it| it.data_type().is_decimal());
-        let [value, item] = [value, item].map(|it| if is_float { cast(it, DataType::Float64) } else { it });
+        let [mut value, mut item] = [value, item];
+        unify_operands(vec![&mut value, &mut item], &merge_schema(&[&input.plan, &plan]));
         let (kind, on) =
             (choose_join_type(is_filter.then_some(test.is_negated)), binary_expr(value, test.operator, item));
         let Some(has_match) = self.join_input(input, plan, kind, Some(on))? else { return Ok(is_unknown.map(not)) };
@@ -197,6 +202,34 @@ impl Normalizer {
         Ok(Some(if test.is_negated { not(result) } else { result }))
     }
 
+    /// Like [`Self::join_quantified`], for `values IN (items)` with several columns.
+    fn join_rows(
+        &mut self,
+        (values, items): (&[Expr], Relation),
+        input: &mut Input,
+        is_negated: bool,
+        is_filter: bool,
+    ) -> Result<Option<Expr>> {
+        let mut plan = add_projection(items.plan, items.columns.iter().cloned().map(Expr::Column))?;
+        if is_filter {
+            let on = compare_rows(values, (&plan, &items.columns), &input.plan, is_negated)?;
+            return self.join_input(input, plan, choose_join_type(Some(is_negated)), on);
+        }
+        plan = make_repeatable(plan)?;
+        let copy = self.copy_plan(&plan)?;
+        let find_copy = |column| Ok(copy.columns[plan.schema().index_of_column(column)?].clone());
+        let copied_columns = items.columns.iter().map(find_copy).collect::<Result<Vec<_>>>()?;
+        let mut marks = Vec::new();
+        for (plan, columns, accepts_unknown) in [(plan, items.columns, false), (copy.plan, copied_columns, true)] {
+            let on = compare_rows(values, (&plan, &columns), &input.plan, accepts_unknown)?;
+            marks.extend(self.join_input(input, plan, JoinType::LeftMark, on)?);
+        }
+        let [has_match, may_match] = <[Expr; 2]>::try_from(marks).expect("a mark join has a mark");
+        let result =
+            when(has_match, lit(true)).when(may_match, lit(ScalarValue::Boolean(None))).otherwise(lit(false))?;
+        Ok(Some(if is_negated { not(result) } else { result }))
+    }
+
     /// Returns whether a comparison of `value` with any row of `items` has a null operand.
     fn join_null_test(&mut self, value: Expr, items: &LogicalPlan, input: &mut Input) -> Result<Expr> {
         let copy = self.copy_plan(items)?;
@@ -206,6 +239,31 @@ impl Normalizer {
         let has_null = self.join_scalar(relation, input)?;
         when(value.is_null(), has_null.clone().is_not_null()).otherwise(has_null.is_true())
     }
+}
+
+/// Returns the query of `(a, b) IN (query)`, if `subquery` packs its columns into rows.
+fn find_row_items(subquery: &LogicalPlan) -> Option<&LogicalPlan> {
+    let LogicalPlan::Projection(projection) = subquery else { return None };
+    matches!(&*projection.input, LogicalPlan::SubqueryAlias(it) if it.alias.table() == ROW_ITEMS_NAME)
+        .then_some(&projection.input)
+}
+
+/// Returns whether each of `values` of `outer_plan` equals its item or, with `accepts_unknown`, either is null.
+fn compare_rows(
+    values: &[Expr],
+    (plan, items): (&LogicalPlan, &[Column]),
+    outer_plan: &LogicalPlan,
+    accepts_unknown: bool,
+) -> Result<Option<Expr>> {
+    let schema = merge_schema(&[outer_plan, plan]);
+    let compare_pair = |(value, item): (&Expr, &Column)| {
+        let (mut value, mut item) = (value.clone(), Expr::Column(item.clone()));
+        // A plain equality remains a key of the join.
+        let may_be_unknown = accepts_unknown && (value.nullable(&schema)? || item.nullable(&schema)?);
+        unify_operands(vec![&mut value, &mut item], &schema);
+        Ok(if may_be_unknown { value.eq(item).is_not_false() } else { value.eq(item) })
+    };
+    Ok(conjunction(values.iter().zip(items).map(compare_pair).collect::<Result<Vec<_>>>()?))
 }
 
 /// The equality of plans compares only the names of tables, and all calls of a table function have one name.
@@ -249,7 +307,7 @@ fn is_infallible_comparison(condition: &Expr) -> bool {
     let can_fail = |operand: &Expr| match operand {
         Expr::Column(_) | Expr::InList(_) | Expr::Between(_) | Expr::Like(_) => false,
         Expr::BinaryExpr(binary) if binary.op.is_logic_operator() || binary.op.negate().is_some() => false,
-        Expr::ScalarFunction(call) if call.name() == "array_has" => false,
+        Expr::ScalarFunction(call) if ["array_has", COMPARE_ITEMS_FUNCTION_NAME].contains(&call.name()) => false,
         operand => operand.any_column_refs(),
     };
     !condition.exists(|operand| Ok(can_fail(operand))).expect("the test does not fail")

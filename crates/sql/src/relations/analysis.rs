@@ -1,5 +1,7 @@
 //! The table functions `analysis` and `report`, whose rows are the flat result of a native query.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -10,12 +12,17 @@ use datafusion::catalog::{Session, TableFunctionArgs, TableFunctionImpl, TablePr
 use datafusion::common::{ScalarValue, not_impl_err, plan_err};
 use datafusion::logical_expr::{Expr, TableType};
 use datafusion::physical_plan::ExecutionPlan;
+use serde_json::value::{RawValue, to_raw_value};
 use userseq_model::query::{Analysis, Interval};
-use userseq_model::{Amount, FlatLayout, Namespace, Query, QueryResponse, Value, has_own_limit};
+use userseq_model::{
+    Amount, FlatLayout, Namespace, Query, QueryResponse, Timestamp, Value, format_timestamp, has_own_limit,
+};
 
 use super::names::Names;
 use super::stored::convert_type;
 use crate::error::{Result, wrap_error};
+
+type JsonObject = BTreeMap<String, Box<RawValue>>;
 
 #[derive(Debug)]
 pub(crate) struct AnalysisFunction {
@@ -48,10 +55,31 @@ impl TableFunctionImpl for AnalysisFunction {
         let schema = Arc::new(ArrowSchema::new(Vec::from_iter(fields)));
         Ok(Arc::new(AnalysisRelation {
             dataset_name: dataset_name.to_owned(),
-            query_json: query_json.to_owned(),
+            query_json: resolve_bounds(query_json, &query),
             layout: layout.into(),
             schema,
         }))
+    }
+}
+
+/// Returns `query_json` with the instants of `query` as its bounds, so that `now` and `today` are those of the statement.
+fn resolve_bounds(query_json: &str, query: &Query) -> String {
+    let mut fields: JsonObject = serde_json::from_str(query_json).expect("the query was parsed");
+    replace_bounds(&mut fields, &query.range);
+    if let Some(json) = fields.get_mut("user_filters")
+        && let Ok(mut filters) = serde_json::from_str::<Vec<JsonObject>>(json.get())
+    {
+        filters.iter_mut().zip(&query.user_filters).for_each(|(fields, filter)| replace_bounds(fields, &filter.range));
+        *json = to_raw_value(&filters).expect("the filters serialize");
+    }
+    serde_json::to_string(&fields).expect("the fields serialize")
+}
+
+fn replace_bounds(fields: &mut JsonObject, range: &Range<Timestamp>) {
+    for (name, time) in [("from", range.start), ("to", range.end)] {
+        if let Some(bound) = fields.get_mut(name).filter(|bound| bound.get() != "null") {
+            *bound = to_raw_value(&format_timestamp(time)).expect("a string serializes");
+        }
     }
 }
 

@@ -115,6 +115,18 @@ impl Names {
         Ok(catalog)
     }
 
+    /// Returns whether the parts of `name` in `FROM` mean a table whose key is the user.
+    pub fn is_user_table(self: &Arc<Self>, name: &[String]) -> bool {
+        let (schema_name, name) = match name {
+            [] => return false,
+            [name] => (DEFAULT_SCHEMA_NAME, name),
+            [.., schema_name, name] => (schema_name.as_str(), name),
+        };
+        let namespace = Namespace { names: self.clone(), name: schema_name.to_owned(), is_listing: false };
+        namespace.find_view(name).is_none()
+            && matches!(namespace.find_stored_relation(name), Ok(Some(relation)) if relation.is_user_table())
+    }
+
     /// Returns whether the names occur in a view that was saved without a binding.
     pub fn is_in_unbound_view(&self) -> bool {
         self.view.as_ref().is_some_and(|view| view.binding.is_none())
@@ -236,6 +248,13 @@ impl Namespace {
         (!is_hidden).then_some(view)
     }
 
+    fn find_stored_relation(&self, name: &str) -> Result<Option<StoredRelation>> {
+        match self.name == DEFAULT_SCHEMA_NAME {
+            true => self.names.find_unqualified_relation(name),
+            false => self.names.find_table(&self.name, name),
+        }
+    }
+
     async fn find_relation(&self, name: &str) -> Result<Option<Arc<dyn TableProvider>>> {
         let relation = match self.find_view(name) {
             Some(view) if self.is_listing => {
@@ -243,8 +262,7 @@ impl Namespace {
                 return Ok(Names::new(self.names.scope.clone()).expand_view(name, view).await.ok());
             }
             Some(view) => return self.names.expand_view(name, view).await.map(Some),
-            None if self.name == DEFAULT_SCHEMA_NAME => self.names.find_unqualified_relation(name)?,
-            None => self.names.find_table(&self.name, name)?,
+            None => self.find_stored_relation(name)?,
         };
         Ok(relation.map(|relation| Arc::new(relation) as _))
     }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use datafusion::arrow::datatypes::{DataType, TimeUnit};
 use datafusion::catalog::{TableFunctionArgs, TableFunctionImpl, TableProvider};
 use datafusion::common::ScalarValue;
 use datafusion::common::plan_datafusion_err;
@@ -17,7 +18,14 @@ pub(crate) struct SeriesFunction;
 
 impl TableFunctionImpl for SeriesFunction {
     fn call_with_args(&self, arguments: TableFunctionArgs) -> Result<Arc<dyn TableProvider>> {
+        // A series of dates has instants, unless a bound is a local time.
+        let is_local = |bound: &Expr| matches!(bound.as_literal(), Some(ScalarValue::TimestampMicrosecond(_, None)));
+        let zone = arguments.session().config_options().execution.time_zone.as_deref();
+        let zone = zone.filter(|_| !arguments.exprs().iter().any(is_local)).map(Arc::from);
         let convert_bound = |bound: &Expr| match bound.as_literal() {
+            Some(date @ ScalarValue::Date32(_)) => {
+                date.cast_to(&DataType::Timestamp(TimeUnit::Nanosecond, zone.clone())).map(lit)
+            }
             Some(ScalarValue::TimestampMicrosecond(Some(time), zone)) => {
                 let time = time
                     .checked_mul(1000)

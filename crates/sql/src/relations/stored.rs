@@ -17,7 +17,7 @@ use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties};
 use userseq_engine::Unit;
-use userseq_model::{Amount, Property, PropertyType, Schema, Table};
+use userseq_model::{Amount, Property, PropertyType, Schema, Table, USER_KEY};
 
 use super::pruning::Selection;
 use super::reader::Reader;
@@ -92,6 +92,10 @@ impl StoredRelation {
         let properties = list_properties(storage_schema).filter(|(_, field)| !table.is_marker_column(field.name()));
         let columns = (!table.is_standalone()).then_some(key).into_iter().chain(properties.map(convert_column));
         Self::new(table.version.storage_id, storage_schema, columns, false)
+    }
+
+    pub fn is_user_table(&self) -> bool {
+        !self.has_events && self.columns.first() == Some(&Column::UserId) && self.schema.field(0).name() == USER_KEY
     }
 
     fn new(

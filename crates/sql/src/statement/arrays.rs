@@ -3,12 +3,16 @@
 use std::iter::from_fn;
 use std::sync::LazyLock;
 
-use datafusion::sql::sqlparser::ast::{Array, ArrayElemTypeDef, BinaryOperator, CastKind, DataType, Expr, Value};
+use datafusion::sql::sqlparser::ast::{
+    Array, ArrayElemTypeDef, BinaryOperator, CastKind, DataType, Expr, Function, FunctionArg, FunctionArgExpr,
+    FunctionArguments, Value,
+};
 use regex::Regex;
 
 use super::calls::fill_template;
-use super::dialect::Flow;
+use super::dialect::{Flow, create_call};
 use super::row_comparisons::can_copy;
+use crate::functions::compare_items::{COMPARE_ITEMS_FUNCTION_NAME, CONTAINS_ITEMS_FUNCTION_NAME};
 
 /// A comparison other than `= ANY` and `<> ALL` nests once for each item.
 const MAX_ITEM_COUNT: usize = 100;
@@ -27,13 +31,12 @@ pub(super) fn translate_arrays(expression: &mut Expr) -> Flow {
                 *expression = Expr::Array(Array { elem, named: true });
             }
         }
-        Expr::BinaryOp {
-            left,
-            op: BinaryOperator::AtArrow | BinaryOperator::ArrowAt | BinaryOperator::PGOverlap,
-            right,
-        } => {
+        Expr::BinaryOp { left, op: operator @ (BinaryOperator::AtArrow | BinaryOperator::ArrowAt), right } => {
             convert_text(left)?;
             convert_text(right)?;
+            let [left, right] = [left, right].map(|array| Expr::clone(array));
+            let arrays = if *operator == BinaryOperator::AtArrow { [left, right] } else { [right, left] };
+            *expression = create_call(CONTAINS_ITEMS_FUNCTION_NAME, arrays);
         }
         Expr::AnyOp { left, compare_op, right, .. } | Expr::AllOp { left, compare_op, right } => {
             // Drivers send a list of strings as the text of an array, without a type.
@@ -49,17 +52,66 @@ pub(super) fn translate_arrays(expression: &mut Expr) -> Flow {
                 Some(list) => {
                     let compare =
                         |item: Expr| Expr::BinaryOp { left: left.clone(), op: compare_op.clone(), right: item.into() };
-                    let template = if is_all { "$1 AND $2" } else { "$1 OR $2" };
-                    let tests =
-                        list.into_iter().map(compare).reduce(|tests, test| fill_template(template, &[tests, test]));
-                    *expression = Expr::Nested(tests.expect("the list has an item").into());
+                    *expression = combine_tests(list.into_iter().map(compare), is_all);
+                }
+                None if let Some(operator) = find_any_operator(compare_op, is_all)
+                    && !matches!(**right, Expr::Subquery(_)) =>
+                {
+                    let call = format!("{COMPARE_ITEMS_FUNCTION_NAME}($1, $2, '{operator}')");
+                    let template = if is_all { format!("(NOT {call})") } else { call };
+                    *expression = fill_template(&template, &[*left.clone(), *right.clone()]);
                 }
                 None => {}
             }
         }
+        Expr::Like { .. } | Expr::ILike { .. } => return expand_patterns(expression),
         _ => {}
     }
     Flow::Continue(())
+}
+
+/// Returns the comparison of `ANY` that has the result of `operator`, or with `is_all` its negation.
+fn find_any_operator(operator: &BinaryOperator, is_all: bool) -> Option<BinaryOperator> {
+    use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+    let mut negations = [(Eq, NotEq), (NotEq, Eq), (Lt, GtEq), (LtEq, Gt), (Gt, LtEq), (GtEq, Lt)].into_iter();
+    negations.find(|(other, _)| other == operator).map(|(operator, negation)| if is_all { negation } else { operator })
+}
+
+/// Replaces `LIKE ANY` and `LIKE ALL` by one test for each pattern. The parser takes that `ALL` for a function.
+fn expand_patterns(expression: &mut Expr) -> Flow {
+    let (Expr::Like { any, expr: text, pattern, .. } | Expr::ILike { any, expr: text, pattern, .. }) = expression
+    else {
+        return Flow::Continue(());
+    };
+    let (mut array, is_all) = match &**pattern {
+        array if *any => (array.clone(), false),
+        Expr::Function(Function { name, args: FunctionArguments::List(list), .. })
+            if name.to_string().eq_ignore_ascii_case("all")
+                && let [FunctionArg::Unnamed(FunctionArgExpr::Expr(array))] = &list.args[..] =>
+        {
+            (array.clone(), true)
+        }
+        _ => return Flow::Continue(()),
+    };
+    convert_text(&mut array)?;
+    let Some(patterns) = list_items(&array).filter(|items| items.len() <= MAX_ITEM_COUNT && can_copy(text)) else {
+        return Flow::Break("LIKE with ANY or ALL, unless of a short list of patterns; use EXISTS, or the operator ~");
+    };
+    let create_test = |item: Expr| {
+        let mut test = expression.clone();
+        if let Expr::Like { any, pattern, .. } | Expr::ILike { any, pattern, .. } = &mut test {
+            (*any, **pattern) = (false, item);
+        }
+        test
+    };
+    *expression = combine_tests(patterns.into_iter().map(create_test), is_all);
+    Flow::Continue(())
+}
+
+fn combine_tests(tests: impl Iterator<Item = Expr>, is_all: bool) -> Expr {
+    let template = if is_all { "$1 AND $2" } else { "$1 OR $2" };
+    let tests = tests.reduce(|tests, test| fill_template(template, &[tests, test]));
+    Expr::Nested(tests.unwrap_or(Expr::value(Value::Boolean(is_all))).into())
 }
 
 /// Replaces `array` by `ARRAY[...]` if it is a quoted constant. Arrow would make the whole text one item.

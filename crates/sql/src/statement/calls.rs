@@ -9,9 +9,10 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 
-use super::dialect::Flow;
+use super::dialect::{Flow, create_call};
 use super::normalize_name;
-use crate::functions::case_types::CASE_OPERATOR;
+use super::row_comparisons::{ROW_FUNCTION_NAME, can_copy};
+use crate::functions::common_types::{COMMON_TYPE_FUNCTIONS, COMMON_TYPE_OPERATOR};
 
 /// The name in PostgreSQL, and that in DataFusion.
 const FUNCTION_NAMES: [(&str, &str); 6] = [
@@ -24,8 +25,10 @@ const FUNCTION_NAMES: [(&str, &str); 6] = [
 ];
 
 /// The name, the number of arguments and the definition of a function. It uses each argument once, so nested calls stay small.
-const DEFINITIONS: [(&str, usize, &str); 7] = [
+const DEFINITIONS: [(&str, usize, &str); 9] = [
     ("array_length", 2, "nullif(array_length($1, $2), 0)::bigint"),
+    ("array_position", 2, "array_position($1, $2)::int"),
+    ("cardinality", 1, "cardinality($1)::int"),
     ("date", 1, "$1::date"),
     ("localtimestamp", 0, "now()::timestamp"),
     ("log", 1, "log10(check_logarithm($1::float8))"),
@@ -72,21 +75,40 @@ pub(super) fn translate_call(expression: &mut Expr) -> Flow {
         ("sum", [argument]) if !is_small_integer(argument) => wrap_argument(argument, "widen_bigint($1)"),
         ("round", [argument, ..]) => wrap_argument(argument, "widen_bigint($1)"),
         ("avg", [argument]) => wrap_argument(argument, "widen_decimal($1)"),
+        ("lpad" | "rpad", [_, length, ..]) => clamp_to_zero(length),
         ("encode", [_, format]) => wrap_argument(format, "replace($1, 'base64', 'base64pad')"),
-        ("array_remove" | "array_replace", [_, Expr::Value(item), ..]) if item.value == Value::Null => {
-            return Flow::Break("null as the item to find in an array; use array_compact");
+        // DataFusion returns null if the item to find is null.
+        ("array_remove", [array, Expr::Value(item)]) if item.value == Value::Null => {
+            *expression = fill_template("array_compact($1)", &[(*array).clone()]);
         }
+        ("array_remove", [array, item]) if !is_non_null_constant(item) && can_copy(array) => {
+            let template = "coalesce(array_remove_all($1, $2), array_compact($1))";
+            *expression = fill_template(template, &[(*array).clone(), (*item).clone()]);
+        }
+        ("array_remove" | "array_replace", [_, item, ..]) if !is_non_null_constant(item) => {
+            return Flow::Break("finding an item that may be null in this array; use unnest and array_agg");
+        }
+        // DataFusion takes only a row that starts with a name or a constant.
+        ("count", [argument]) if let Expr::Tuple(values) = &**argument => {
+            **argument = create_call(ROW_FUNCTION_NAME, values.clone());
+        }
+        ("date_trunc", [unit, time, zone]) => {
+            let is_calendar_unit = ["day", "week", "month", "quarter", "year"]
+                .iter()
+                .any(|name| unit.to_string().eq_ignore_ascii_case(&format!("'{name}'")));
+            if !is_calendar_unit || !matches!(zone, Expr::Value(_)) {
+                return Flow::Break(
+                    "date_trunc with a computed zone, or with a zone and a unit below a day; use AT TIME ZONE",
+                );
+            }
+            let template = "timezone($3, date_trunc($1, timezone($3, $2::timestamptz)))";
+            *expression = fill_template(template, &[(*unit).clone(), (*time).clone(), (*zone).clone()]);
+        }
+        (name, _) if COMMON_TYPE_FUNCTIONS.contains(&name) => request_common_type(expression),
         // DataFusion would convert the default to the type of the value, where both are to get their common type.
-        ("lag" | "lead", [value, _, default]) if is_number(default) => {
-            let (left, op) = (
-                fill_template("CASE WHEN true THEN $1 ELSE $2 END", &[(*value).clone(), (*default).clone()]),
-                CASE_OPERATOR.to_owned(),
-            );
-            **value = Expr::BinaryOp {
-                left: left.into(),
-                op: BinaryOperator::Custom(op),
-                right: Expr::value(Value::Null).into(),
-            };
+        ("lag" | "lead", [value, _, default]) if is_typed_constant(default) => {
+            **value = fill_template("CASE WHEN true THEN $1 ELSE $2 END", &[(*value).clone(), (*default).clone()]);
+            request_common_type(value);
         }
         ("regexp_replace", [_, _, replacement, ..]) => wrap_argument(replacement, "translate_replacement($1)"),
         ("ln" | "log2" | "log10", arguments) | ("log", arguments @ [_, _]) => {
@@ -103,6 +125,33 @@ pub(super) fn translate_call(expression: &mut Expr) -> Flow {
     Flow::Continue(())
 }
 
+/// Makes `expression`, a `CASE` or a call, the operand of [`COMMON_TYPE_OPERATOR`].
+pub(super) fn request_common_type(expression: &mut Expr) {
+    let left = Box::new(std::mem::replace(expression, Expr::value(Value::Null)));
+    let (op, right) =
+        (BinaryOperator::Custom(COMMON_TYPE_OPERATOR.to_owned()), fill_template("NULL::timestamptz", &[]));
+    *expression = Expr::BinaryOp { left, op, right: right.into() };
+}
+
+/// Replaces `number` by 0 where it is negative.
+pub(super) fn clamp_to_zero(number: &mut Expr) {
+    if !matches!(number, Expr::Value(_)) {
+        *number = fill_template("clamp_to_zero($1::bigint)", std::slice::from_ref(number));
+    }
+}
+
+fn is_typed_constant(expression: &Expr) -> bool {
+    is_number(expression) || !matches!(expression, Expr::Value(_)) && is_non_null_constant(expression)
+}
+
+fn is_non_null_constant(expression: &Expr) -> bool {
+    match expression {
+        Expr::Nested(expr) | Expr::UnaryOp { expr, .. } | Expr::Cast { expr, .. } => is_non_null_constant(expr),
+        Expr::Value(constant) => constant.value != Value::Null,
+        _ => matches!(expression, Expr::TypedString(_)),
+    }
+}
+
 /// A number in the `ORDER BY` of an aggregate is a constant. Without parentheses, DataFusion would take it for the
 /// position of an input column.
 fn nest_numeric_sort_keys(arguments: &mut FunctionArguments) {
@@ -117,7 +166,7 @@ fn nest_numeric_sort_keys(arguments: &mut FunctionArguments) {
     }
 }
 
-fn is_number(expression: &Expr) -> bool {
+pub(super) fn is_number(expression: &Expr) -> bool {
     match expression {
         Expr::Nested(expr) | Expr::UnaryOp { expr, .. } | Expr::Cast { expr, .. } => is_number(expr),
         _ => matches!(expression, Expr::Value(ValueWithSpan { value: Value::Number(..), .. })),
@@ -129,7 +178,7 @@ fn is_small_integer(expression: &Expr) -> bool {
     match expression {
         Expr::Value(ValueWithSpan { value: Value::Number(digits, _), .. }) => digits.parse::<i32>().is_ok(),
         Expr::Nested(expr) | Expr::UnaryOp { expr, .. } => is_small_integer(expr),
-        Expr::BinaryOp { left, op: BinaryOperator::Custom(name), .. } if name == CASE_OPERATOR => {
+        Expr::BinaryOp { left, op: BinaryOperator::Custom(name), .. } if name == COMMON_TYPE_OPERATOR => {
             is_small_integer(left)
         }
         Expr::Case { conditions, else_result, .. } => {

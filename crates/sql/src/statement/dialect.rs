@@ -4,25 +4,30 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, BinaryOperator, DataType, Expr, Fetch, Function, FunctionArg, FunctionArgumentList, FunctionArguments,
-    Ident, LimitClause, Query, Select, SetExpr, SetOperator, SetQuantifier, Statement, Subscript, TableAliasColumnDef,
-    TableFactor, UnaryOperator, Value, VisitMut, VisitorMut, visit_expressions, visit_relations,
+    Ident, LimitClause, Query, Select, SetExpr, SetOperator, SetQuantifier, Statement, Subscript, TableFactor,
+    UnaryOperator, Value, VisitMut, VisitorMut, visit_expressions, visit_relations,
 };
 use userseq_model::{Error, Result};
 
 use super::arrays::translate_arrays;
-use super::calls::{fill_template, translate_call};
+use super::calls::{clamp_to_zero, fill_template, is_number, request_common_type, translate_call};
+use super::distinct_on::align_distinct_keys;
 use super::hidden_columns::rename_hiding_outputs;
 use super::labels::label_expressions;
 use super::normalize_name;
+use super::numbers::expand_exponent;
+use super::repeated_names::rename_repeated_columns;
 use super::row_comparisons::expand_row_comparison;
 use super::select_list::{name_columns, resolve_positions, resolve_sort_names};
+use super::table_functions::translate_table_function;
 use super::type_modifiers::apply_type_modifier;
 use super::using_filters::{nest_using_joins, qualify_using_columns};
 use super::windows::expand_windows;
-use crate::functions::case_types::CASE_OPERATOR;
+use crate::functions::arithmetic::NEGATION_OPERATOR;
 use crate::functions::time::TIME_ZONE_FUNCTION_NAME;
 
 pub(super) fn translate_tree(tree: &mut Statement) -> Result<()> {
+    rename_repeated_columns(tree);
     let refusal = tree.visit(&mut Translator).break_value();
     label_expressions(tree);
     refusal.map_or(Ok(()), |feature| Err(Error::invalid_request(format!("not supported: {feature}"))))
@@ -47,6 +52,7 @@ impl VisitorMut for Translator {
             expand_windows(&mut query.order_by, &select.named_window)?;
         }
         resolve_sort_names(query)?;
+        align_distinct_keys(query);
         rename_hiding_outputs(query);
         Flow::Continue(())
     }
@@ -73,21 +79,19 @@ impl VisitorMut for Translator {
             | TableFactor::UNNEST { with_ordinality: true, .. } => {
                 Flow::Break("WITH ORDINALITY; number the rows with row_number() OVER (ORDER BY ...)")
             }
-            TableFactor::Table { name, args: Some(_), alias: Some(alias), .. }
-                if name.to_string().eq_ignore_ascii_case("generate_series") && alias.columns.is_empty() =>
-            {
-                alias.columns.push(TableAliasColumnDef { name: alias.name.clone(), data_type: None });
+            _ => {
+                translate_table_function(relation);
                 Flow::Continue(())
             }
-            _ => Flow::Continue(()),
         }
     }
 
     fn post_visit_expr(&mut self, expression: &mut Expr) -> Flow {
+        expand_row_comparison(expression)?;
         translate_arrays(expression)?;
+        expand_exponent(expression);
         match expression {
             Expr::SimilarTo { .. } => return Flow::Break("SIMILAR TO; use LIKE or the operator ~"),
-            Expr::BinaryOp { .. } | Expr::InList { .. } => return expand_row_comparison(expression),
             Expr::Value(constant) if matches!(constant.value, Value::HexStringLiteral(_)) => {
                 return Flow::Break("bit strings");
             }
@@ -100,21 +104,31 @@ impl VisitorMut for Translator {
             {
                 return Flow::Break("-x ^ y, which means (-x) ^ y in PostgreSQL; add parentheses");
             }
-            Expr::CompoundFieldAccess { access_chain, .. } if access_chain.iter().any(has_negative_subscript) => {
-                return Flow::Break("a negative subscript; use array_element or array_slice to count from the end");
+            Expr::CompoundFieldAccess { access_chain, .. } => {
+                for subscript in access_chain.iter_mut().flat_map(list_subscripts) {
+                    if matches!(subscript, Expr::UnaryOp { op: UnaryOperator::Minus, .. }) {
+                        return Flow::Break(
+                            "a negative subscript; use array_element or array_slice to count from the end",
+                        );
+                    }
+                    clamp_to_zero(subscript);
+                }
             }
             Expr::Substring { expr, substring_from: Some(pattern), substring_for: None, .. } if matches!(&**pattern, Expr::Value(constant) if matches!(constant.value, Value::SingleQuotedString(_))) =>
             {
                 *expression = fill_template("(regexp_match($1, $2))[1]", &[*expr.clone(), *pattern.clone()]);
             }
-            Expr::Case { .. } => {
-                let left = Box::new(std::mem::replace(expression, Expr::value(Value::Null)));
-                let (op, right) = (BinaryOperator::Custom(CASE_OPERATOR.to_owned()), expression.clone().into());
-                *expression = Expr::BinaryOp { left, op, right };
+            Expr::Case { .. } | Expr::IsDistinctFrom(..) | Expr::IsNotDistinctFrom(..) => {
+                request_common_type(expression)
             }
             // DataFusion would negate only the first part of the text.
             Expr::UnaryOp { op: UnaryOperator::Minus, expr } if matches!(**expr, Expr::Interval(_)) => {
                 *expression = fill_template("$1 * -1", &[*expr.clone()]);
+            }
+            Expr::UnaryOp { op: UnaryOperator::Minus, expr } if !is_number(expr) => {
+                let (op, right) =
+                    (BinaryOperator::Custom(NEGATION_OPERATOR.to_owned()), Expr::value(Value::Null).into());
+                *expression = Expr::BinaryOp { left: expr.clone(), op, right };
             }
             Expr::Interval(interval)
                 if interval.leading_field.is_some() && interval.value.to_string().contains('.') =>
@@ -189,14 +203,13 @@ fn convert_fetch(query: &mut Query) -> Flow {
     }
 }
 
-fn has_negative_subscript(access: &AccessExpr) -> bool {
-    let is_negative = |bound: &Expr| matches!(bound, Expr::UnaryOp { op: UnaryOperator::Minus, .. });
+fn list_subscripts(access: &mut AccessExpr) -> Vec<&mut Expr> {
     match access {
-        AccessExpr::Subscript(Subscript::Index { index }) => is_negative(index),
+        AccessExpr::Subscript(Subscript::Index { index }) => vec![index],
         AccessExpr::Subscript(Subscript::Slice { lower_bound, upper_bound, .. }) => {
-            lower_bound.iter().chain(upper_bound).any(is_negative)
+            lower_bound.iter_mut().chain(upper_bound).collect()
         }
-        AccessExpr::Dot(_) => false,
+        AccessExpr::Dot(_) => Vec::new(),
     }
 }
 

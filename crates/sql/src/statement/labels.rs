@@ -8,6 +8,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::calls::request_common_type;
 use super::dialect::create_call;
 use crate::functions::labels::LABEL_FUNCTION_NAME;
 
@@ -26,6 +27,7 @@ pub(super) fn label_expressions(tree: &mut Statement) {
             // It would plan the items of this syntax without the columns of outer queries.
             Expr::Array(array) if array.elem.iter().any(has_column) => {
                 *expression = create_call("make_array", std::mem::take(&mut array.elem));
+                request_common_type(expression);
             }
             Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. } => add_subquery_label(expression),
             // The subquery is a part of this syntax, and no operand.

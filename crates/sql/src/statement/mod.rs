@@ -3,15 +3,20 @@
 pub(crate) mod arrays;
 mod calls;
 mod dialect;
+mod distinct_on;
 mod hidden_columns;
 mod labels;
 mod limits;
+mod membership;
+mod numbers;
 mod parameters;
 mod parser;
 mod precedence;
-mod row_comparisons;
+mod repeated_names;
+pub(crate) mod row_comparisons;
 mod select_list;
 mod system_catalog;
+mod table_functions;
 mod tree_size;
 mod type_modifiers;
 pub(crate) mod using_filters;
@@ -99,8 +104,9 @@ impl Statement {
     /// Returns the syntax tree to plan, in the dialect of DataFusion. Needs a large stack and a budget.
     ///
     /// Only this refuses unsupported syntax, so a view that an earlier release accepted can be restored.
-    pub(crate) fn build_tree(&self) -> Result<ast::Statement> {
+    pub(crate) fn build_tree(&self, is_user_table: impl Fn(&[String]) -> bool) -> Result<ast::Statement> {
         let mut tree = self.parse_tree()?;
+        membership::expand_membership_columns(&mut tree, is_user_table);
         dialect::translate_tree(&mut tree)?;
         Ok(tree)
     }

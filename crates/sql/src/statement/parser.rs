@@ -6,11 +6,11 @@ use std::any::TypeId;
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
-use datafusion::sql::sqlparser::ast::{Expr, Statement};
+use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, Statement};
 use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
-use datafusion::sql::sqlparser::tokenizer::TokenWithSpan;
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use userseq_model::{Error, ErrorCode, Result};
 
 use super::limits::MAX_NESTING_DEPTH;
@@ -58,6 +58,45 @@ impl BoundedDialect {
     }
 }
 
+/// The library would take the operator `ISNULL` for an alias.
+fn is_null_test(parser: &Parser) -> bool {
+    matches!(&parser.peek_token_ref().token, Token::Word(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("isnull"))
+}
+
+/// Parses a comparison of `left` with `ANY` or `ALL` of a query that starts with `(` or `VALUES`, which the library cannot.
+fn parse_quantified_query(parser: &mut Parser, left: &Expr) -> Result<Option<Expr>, ParserError> {
+    let [operator, quantifier, parenthesis, first_token] = parser.peek_tokens_ref().map(|token| &token.token);
+    let get_keyword = |token: &Token| if let Token::Word(word) = token { word.keyword } else { Keyword::NoKeyword };
+    let compare_op = match operator {
+        Token::Eq => BinaryOperator::Eq,
+        Token::Neq => BinaryOperator::NotEq,
+        Token::Lt => BinaryOperator::Lt,
+        Token::LtEq => BinaryOperator::LtEq,
+        Token::Gt => BinaryOperator::Gt,
+        Token::GtEq => BinaryOperator::GtEq,
+        _ => return Ok(None),
+    };
+    let quantifier = get_keyword(quantifier);
+    if !matches!(quantifier, Keyword::ANY | Keyword::SOME | Keyword::ALL)
+        || *parenthesis != Token::LParen
+        || (*first_token != Token::LParen && get_keyword(first_token) != Keyword::VALUES)
+    {
+        return Ok(None);
+    }
+    let query = parser.maybe_parse(|parser| {
+        (0..3).for_each(|_| parser.advance_token());
+        let query = parser.parse_query()?;
+        parser.expect_token(&Token::RParen).map(|_| query)
+    })?;
+    Ok(query.map(|query| {
+        let (left, right) = (left.clone().into(), Expr::Subquery(query).into());
+        match quantifier {
+            Keyword::ALL => Expr::AllOp { left, compare_op, right },
+            _ => Expr::AnyOp { left, compare_op, right, is_some: false },
+        }
+    }))
+}
+
 macro_rules! delegate_flags {
     ($($name:ident),*) => {
         $(fn $name(&self) -> bool {
@@ -99,7 +138,18 @@ impl Dialect for BoundedDialect {
         PostgreSqlDialect {}.is_reserved_for_identifier(keyword)
     }
 
+    fn parse_infix(&self, parser: &mut Parser, left: &Expr, _: u8) -> Option<Result<Expr, ParserError>> {
+        if is_null_test(parser) {
+            parser.advance_token();
+            return Some(Ok(Expr::IsNull(left.clone().into())));
+        }
+        parse_quantified_query(parser, left).transpose()
+    }
+
     fn get_next_precedence(&self, parser: &Parser) -> Option<Result<u8, ParserError>> {
+        if is_null_test(parser) {
+            return Some(Ok(self.prec_value(Precedence::Is)));
+        }
         PostgreSqlDialect {}.get_next_precedence(parser)
     }
 

@@ -24,7 +24,7 @@ pub(super) fn derive_name(expression: &Expr) -> Option<String> {
     }
 }
 
-fn is_column(expression: &Expr) -> bool {
+pub(super) fn is_column(expression: &Expr) -> bool {
     matches!(expression, Expr::Identifier(_) | Expr::CompoundIdentifier(_))
 }
 

@@ -52,7 +52,7 @@ pub(super) fn nest_using_joins(select: &mut Select) {
     }
 }
 
-fn has_merged_columns(operator: &JoinOperator) -> bool {
+pub(super) fn has_merged_columns(operator: &JoinOperator) -> bool {
     matches!(find_constraint(operator), Some(JoinConstraint::Using(_) | JoinConstraint::Natural))
 }
 

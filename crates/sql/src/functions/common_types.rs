@@ -1,0 +1,102 @@
+//! Converts operands to their common type by the rules of PostgreSQL.
+//!
+//! DataFusion would round a float or a quoted constant to the scale of a decimal beside it, and make an instant beside a date a
+//! local time. Until its analyzer runs, it also gives `CASE` the type of the first branch.
+
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::DFSchema;
+use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
+use datafusion::logical_expr::type_coercion::other::get_coerce_type_for_case_expression;
+use datafusion::logical_expr::{Expr, ExprSchemable, cast};
+use datafusion::sql::sqlparser::ast::BinaryOperator;
+use userseq_model::Amount;
+
+use super::intervals::INTERVAL_TYPE;
+use crate::error::Result;
+use crate::relations::stored::DECIMAL_TYPE;
+
+/// The planner has no hook for `CASE`, `IS DISTINCT FROM` or a call, so each becomes the left operand of this operator, which no statement can
+/// spell. The right operand is a null `timestamptz`, whose type has the zone of the session.
+pub(crate) const COMMON_TYPE_OPERATOR: &str = "unify operands";
+/// The functions whose result type depends on this conversion.
+pub(crate) const COMMON_TYPE_FUNCTIONS: [&str; 6] =
+    ["coalesce", "date_bin", "date_trunc", "greatest", "least", "nullif"];
+
+#[derive(Debug)]
+pub(super) struct CommonTypes;
+
+impl ExprPlanner for CommonTypes {
+    fn plan_binary_op(&self, mut raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
+        if !matches!(&raw.op, BinaryOperator::Custom(name) if name == COMMON_TYPE_OPERATOR) {
+            return Ok(PlannerResult::Original(raw));
+        }
+        match &mut raw.left {
+            Expr::Case(case) => {
+                let results = case.when_then_expr.iter_mut().map(|(_, result)| result).chain(&mut case.else_expr);
+                convert_operands(results.map(|result| &mut **result).collect(), schema, |_| true);
+            }
+            Expr::ScalarFunction(call) if ["date_bin", "date_trunc"].contains(&call.name()) => {
+                let mut times = Vec::from_iter(call.args.iter_mut().skip(1));
+                if times.iter().any(|time| time.get_type(schema).is_ok_and(|it| it == DataType::Date32))
+                    && times.iter().all(|time| !matches!(time.get_type(schema), Ok(DataType::Timestamp(..))))
+                {
+                    times.push(&mut raw.right);
+                }
+                unify_operands(times, schema);
+            }
+            Expr::ScalarFunction(call) => _ = unify_operands(call.args.iter_mut().collect(), schema),
+            Expr::BinaryExpr(test) => _ = unify_operands(vec![&mut test.left, &mut test.right], schema),
+            _ => {}
+        }
+        Ok(PlannerResult::Planned(raw.left))
+    }
+
+    fn plan_array_literal(&self, mut items: Vec<Expr>, schema: &DFSchema) -> Result<PlannerResult<Vec<Expr>>> {
+        unify_operands(items.iter_mut().collect(), schema);
+        Ok(PlannerResult::Original(items))
+    }
+}
+
+/// Casts `operands` to their common type, if they have one other than text. Returns whether it changed any.
+pub(crate) fn unify_operands(operands: Vec<&mut Expr>, schema: &DFSchema) -> bool {
+    convert_operands(operands, schema, |text| text.as_literal().is_some())
+}
+
+/// `is_untyped` tells which operands of the type text take the type of the others, as a quoted constant does.
+pub(crate) fn convert_operands(operands: Vec<&mut Expr>, schema: &DFSchema, is_untyped: fn(&Expr) -> bool) -> bool {
+    let Ok(types) = operands.iter().map(|operand| operand.get_type(schema)).collect::<Result<Vec<_>>>() else {
+        return false;
+    };
+    let has_text = operands.iter().zip(&types).any(|(operand, own_type)| own_type.is_string() && !is_untyped(operand));
+    let Some(common_type) = find_common_type(&types).filter(|_| !has_text) else { return false };
+    let mut is_changed = false;
+    for (operand, _) in operands.into_iter().zip(types).filter(|(_, it)| *it != common_type && !it.is_null()) {
+        (*operand, is_changed) = (cast(std::mem::take(operand), common_type.clone()), true);
+    }
+    is_changed
+}
+
+/// Returns the common type of `types`, in which text stands for a quoted constant. Returns `None` if all are text or null.
+pub(crate) fn find_common_type(types: &[DataType]) -> Option<DataType> {
+    let known_types = types.iter().filter(|it| !it.is_string() && !it.is_null());
+    // Beside a signed integer, a row number would become a decimal.
+    let known_types =
+        Vec::from_iter(known_types.map(|it| if *it == DataType::UInt64 { DataType::Int64 } else { it.clone() }));
+    let find_timestamp_type = |has_zone| {
+        known_types.iter().find(|it| matches!(it, DataType::Timestamp(_, zone) if zone.is_some() == has_zone))
+    };
+    let common_type = match find_timestamp_type(true).or(find_timestamp_type(false)) {
+        Some(time_type) => time_type.clone(),
+        None if known_types.is_empty() => return None,
+        None if known_types.iter().any(DataType::is_floating) && known_types.iter().all(DataType::is_numeric) => {
+            DataType::Float64
+        }
+        None => get_coerce_type_for_case_expression(&known_types, None)?,
+    };
+    Some(match common_type {
+        _ if !types.iter().any(DataType::is_string) => common_type,
+        DataType::Decimal128(_, scale) if scale < Amount::PLACE_COUNT as i8 => DECIMAL_TYPE,
+        DataType::Duration(_) => INTERVAL_TYPE,
+        _ => common_type,
+    })
+}

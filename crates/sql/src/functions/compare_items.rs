@@ -1,0 +1,168 @@
+//! `ANY`, `ALL` and `@>` of computed arrays, with SQL's logic of nulls. DataFusion ignores a null item, or matches it.
+
+use std::cmp::Ordering;
+use std::ops::Range;
+use std::sync::Arc;
+
+use datafusion::arrow::array::{Array, AsArray, BooleanArray, ListArray, make_comparator};
+use datafusion::arrow::compute::SortOptions;
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::{ScalarValue, not_impl_err, plan_err};
+use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
+use datafusion::logical_expr::type_coercion::binary::comparison_coercion;
+use datafusion::logical_expr::{
+    ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, lit,
+};
+
+use super::common_types::find_common_type;
+use crate::error::Result;
+use crate::memory::ledger::check_cancellation;
+
+/// `compare_items(value, array, operator)` is `value operator ANY (array)`. The operator is a quoted constant.
+pub(crate) const COMPARE_ITEMS_FUNCTION_NAME: &str = "compare_items";
+
+/// `contains_items(array, subset)` is `array @> subset`.
+pub(crate) const CONTAINS_ITEMS_FUNCTION_NAME: &str = "contains_items";
+
+pub(super) fn list_item_functions() -> [ScalarUDF; 2] {
+    let signature = Signature::user_defined(Volatility::Immutable);
+    [CompareItems(signature.clone()).into(), ContainsItems(signature).into()]
+}
+
+fn find_item_type(array_type: &DataType) -> Result<&DataType> {
+    match array_type {
+        DataType::List(item) | DataType::LargeList(item) | DataType::FixedSizeList(item, _) => Ok(item.data_type()),
+        DataType::Null => Ok(array_type),
+        _ => plan_err!("expected an array, found {array_type}"),
+    }
+}
+
+fn find_comparison_type(left: &DataType, right: &DataType) -> Result<DataType> {
+    match find_common_type(&[left.clone(), right.clone()]).or_else(|| comparison_coercion(left, right)) {
+        Some(DataType::Interval(_)) => not_impl_err!("comparing the items of an array of intervals; use unnest"),
+        Some(DataType::Null) => Ok(DataType::Boolean),
+        Some(common_type) if !common_type.is_nested() => Ok(common_type),
+        _ => plan_err!("cannot compare {left} with {right}"),
+    }
+}
+
+/// Returns the indexes of the items in `row` of `arrays`, unless that is null. A constant has one row, and is not repeated.
+fn find_items(arrays: &ListArray, row: usize) -> Option<Range<usize>> {
+    let (row, offsets) = (row.min(arrays.len() - 1), arrays.value_offsets());
+    arrays.is_valid(row).then(|| offsets[row] as usize..offsets[row + 1] as usize)
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct CompareItems(Signature);
+
+impl ScalarUDFImpl for CompareItems {
+    fn name(&self) -> &str {
+        COMPARE_ITEMS_FUNCTION_NAME
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.0
+    }
+
+    fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
+        let [value_type, array_type, _] = types else { return plan_err!("expected 3 arguments") };
+        let common_type = find_comparison_type(value_type, find_item_type(array_type)?)?;
+        Ok(vec![common_type.clone(), DataType::new_list(common_type, true), DataType::Utf8])
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(DataType::Boolean)
+    }
+
+    /// `IN` needs one lookup for each row, and lets a scan skip users and event types.
+    fn simplify(&self, mut arguments: Vec<Expr>, _: &SimplifyContext) -> Result<ExprSimplifyResult> {
+        if let Some(ScalarValue::List(array)) = arguments[1].as_literal()
+            && arguments[2] == lit("=")
+            && let Some(Some(items)) = array.iter().next()
+            && !items.is_empty()
+            && items.null_count() == 0
+        {
+            let items = (0..items.len()).map(|index| ScalarValue::try_from_array(&items, index).map(lit));
+            let items = items.collect::<Result<_>>()?;
+            return Ok(ExprSimplifyResult::Simplified(arguments.swap_remove(0).in_list(items, false)));
+        }
+        Ok(ExprSimplifyResult::Original(arguments))
+    }
+
+    fn invoke_with_args(&self, arguments: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let operator = match &arguments.args[2] {
+            ColumnarValue::Scalar(operator) => operator.try_as_str().flatten(),
+            ColumnarValue::Array(_) => None,
+        };
+        let is_match = match operator {
+            Some("=") => Ordering::is_eq,
+            Some("<>") => Ordering::is_ne,
+            Some("<") => Ordering::is_lt,
+            Some("<=") => Ordering::is_le,
+            Some(">") => Ordering::is_gt,
+            Some(">=") => Ordering::is_ge,
+            _ => return plan_err!("the operator of {COMPARE_ITEMS_FUNCTION_NAME} must be a constant comparison"),
+        };
+        let (values, arrays) = (arguments.args[0].to_array(1)?, arguments.args[1].to_array(1)?);
+        let (arrays, items) = (arrays.as_list::<i32>(), arrays.as_list::<i32>().values());
+        let compare = make_comparator(&values, items, SortOptions::default())?;
+        let compare_row = |row: usize| {
+            check_cancellation()?;
+            let Some(item_indexes) = find_items(arrays, row) else { return Ok(None) };
+            let (value_index, mut result) = (row.min(values.len() - 1), Some(false));
+            for item_index in item_indexes {
+                if values.is_null(value_index) || items.is_null(item_index) {
+                    result = None;
+                } else if is_match(compare(value_index, item_index)) {
+                    return Ok(Some(true));
+                }
+            }
+            Ok(result)
+        };
+        let results = (0..arguments.number_rows).map(compare_row).collect::<Result<BooleanArray>>()?;
+        Ok(ColumnarValue::Array(Arc::new(results)))
+    }
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct ContainsItems(Signature);
+
+impl ScalarUDFImpl for ContainsItems {
+    fn name(&self) -> &str {
+        CONTAINS_ITEMS_FUNCTION_NAME
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.0
+    }
+
+    fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
+        let [array_type, subset_type] = types else { return plan_err!("expected 2 arguments") };
+        let common_type = find_comparison_type(find_item_type(array_type)?, find_item_type(subset_type)?)?;
+        Ok(vec![DataType::new_list(common_type, true); 2])
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(DataType::Boolean)
+    }
+
+    fn invoke_with_args(&self, arguments: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let (arrays, subsets) = (arguments.args[0].to_array(1)?, arguments.args[1].to_array(1)?);
+        let (arrays, subsets) = (arrays.as_list::<i32>(), subsets.as_list::<i32>());
+        let compare = make_comparator(subsets.values(), arrays.values(), SortOptions::default())?;
+        let test_row = |row: usize| {
+            let Some((item_indexes, subset_indexes)) = find_items(arrays, row).zip(find_items(subsets, row)) else {
+                return Ok(None);
+            };
+            for index in subset_indexes {
+                check_cancellation()?;
+                if subsets.values().is_null(index) || !item_indexes.clone().any(|other| compare(index, other).is_eq()) {
+                    return Ok(Some(false));
+                }
+            }
+            Ok(Some(true))
+        };
+        let results = (0..arguments.number_rows).map(test_row).collect::<Result<BooleanArray>>()?;
+        Ok(ColumnarValue::Array(Arc::new(results)))
+    }
+}
