@@ -6,8 +6,6 @@ import pyarrow.parquet as pq
 import pytest
 from userseq import Client, RequestError
 
-OPEN_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="a slice is sized by its Arrow bytes and columns")
-
 
 def build_frame(row_count, columns):
     indexes = np.arange(row_count)
@@ -39,7 +37,7 @@ def build_dictionary_id_frame(row_count=1_000_000, user_count=1000):
 
 
 @pytest.mark.extended
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=OPEN_BUG), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 @pytest.mark.parametrize(
     "build_input", [build_map_frame, build_struct_frame, build_long_text_frame, build_dictionary_id_frame]
 )
@@ -53,6 +51,7 @@ def test_frame_that_expands_on_node_loads(cluster, build_input, has_trigger):
     with Client(cluster.urls) as client:
         try:
             assert client.load("ads", frame).event_count == frame.num_rows
+            assert client.load("ads", frame).inserted_count == 0
         except RequestError as error:
             assert error.code == "too_large", error
             pytest.fail(f"the load of {frame.num_rows} rows failed: {error}")

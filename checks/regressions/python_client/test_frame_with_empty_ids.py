@@ -5,10 +5,9 @@ import pytest
 from userseq import Client, Count
 
 ROW_COUNT = 1000
-OPEN_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="only an Arrow null counts as a missing event_id")
 
 
-@pytest.mark.parametrize("missing_id", [pytest.param("", marks=OPEN_BUG), pytest.param("NULL", marks=OPEN_BUG), None])
+@pytest.mark.parametrize("missing_id", ["", "NULL", "undefined", None])
 def test_repeated_frame_adds_no_events(cluster, missing_id):
     """The trigger is a `missing_id` that only the node reads as null. The two frames differ only in their chunks."""
     frame = pa.table(

@@ -5,10 +5,9 @@ import pytest
 from userseq import Client, Count
 
 ROUND_COUNT = 10
-OPEN_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="the client does not record a producer's commits")
 
 
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=OPEN_BUG), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_query_sees_flushed_events(cluster, has_trigger):
     """The trigger is a producer instead of `Client.ingest`."""
     with Client(cluster.urls) as client:

@@ -1,39 +1,60 @@
 """Encodes the single events of a producer, with the values that a load of the same rows would store."""
 
-from collections.abc import Mapping
+import functools
+from collections.abc import Iterable, Mapping
 from datetime import UTC, datetime, time, timedelta
 from typing import Any
 
-from userseq._json import convert_to_builtin, encode_json
+from userseq._frames import fold_name
+from userseq._json import convert_to_builtin, encode_json, list_items
 
 GENERATED_ID_COLUMN = "_generated_id"
 
 
 def encode_event(event: Mapping[str, Any], generated_id: str) -> str:
     """Return `event` as a line of NDJSON, with `generated_id` unless it has one. A node ignores that beside an id."""
-    fields = _convert_timestamps({**event})
+    fields = {name: _convert_timestamps(value, _is_timestamp_column(name)) for name, value in {**event}.items()}
     return encode_json({**fields, GENERATED_ID_COLUMN: fields.get(GENERATED_ID_COLUMN) or generated_id})
 
 
-def _convert_timestamps(value: Any) -> Any:
+@functools.lru_cache(maxsize=4096)
+def _is_timestamp_column(name: object) -> bool:
+    return fold_name(str(name)) == "timestamp"
+
+
+def _convert_timestamps(value: Any, keeps_nanoseconds: bool = False) -> Any:
     """Replace each `datetime` by RFC 3339 text in UTC, recursively. A midnight without a zone is a date.
 
+    A node truncates the nanoseconds of a property, and applies `timestamp_rounding` to those of the event's time.
     A duration becomes ISO 8601 text.
     """
+    if value is None or isinstance(value, str | int):
+        return value
     if isinstance(value, Mapping):
         return {name: _convert_timestamps(item) for name, item in value.items()}
-    if getattr(value, "ndim", None) == 0 and value.dtype == "timedelta64[ns]" and value.item() is not None:
-        return _format_duration(value.item())
+    # Only a `pandas.Timestamp` has this attribute.
+    nanoseconds = getattr(value, "nanosecond", 0)
+    if getattr(value, "ndim", None) == 0 and value.item() is not None:
+        if value.dtype == "timedelta64[ns]":
+            return _format_duration(value.item())
+        if value.dtype == "datetime64[ns]":
+            nanoseconds = value.item() % 1000
     value = convert_to_builtin(value)
     if isinstance(value, timedelta):
         # Only a `pandas.Timedelta` has nanoseconds.
         return _format_duration(value // timedelta(microseconds=1) * 1000 + getattr(value, "nanoseconds", 0))
-    if not isinstance(value, datetime):
-        return value
-    if value.tzinfo is None and value.time() == time.min:
+    if isinstance(value, datetime):
+        return _format_datetime(value, nanoseconds if keeps_nanoseconds else 0)
+    if isinstance(value, Iterable) and not isinstance(value, str | bytes):
+        return [_convert_timestamps(item) for item in list_items(value)]
+    return value
+
+
+def _format_datetime(value: datetime, nanoseconds: int) -> str:
+    if value.tzinfo is None and value.time() == time.min and not nanoseconds:
         return value.date().isoformat()
     utc_time = value.astimezone(UTC).replace(tzinfo=None) if value.tzinfo else value
-    return utc_time.isoformat(timespec="microseconds").rstrip("0").rstrip(".") + "Z"
+    return f"{utc_time.isoformat(timespec='microseconds')}{nanoseconds:03}".rstrip("0").rstrip(".") + "Z"
 
 
 def _format_duration(nanoseconds: int) -> str:

@@ -3,10 +3,13 @@
 import contextlib
 import re
 import weakref
-from collections.abc import Container, Iterator, Sequence
-from typing import Protocol
+from collections.abc import Callable, Container, Iterator, Sequence
+from typing import Any, Protocol
 
 import pyarrow as pa
+import pyarrow.compute as pc
+
+from userseq.errors import RequestError
 
 ARROW_CONTENT_TYPE = "application/vnd.apache.arrow.stream"
 # Well below the server's limits on one request body.
@@ -17,6 +20,9 @@ MAX_SLICE_ROW_COUNT = 1_000_000
 # Each chunk is written with a header and padding, which `Table.nbytes` omits.
 MAX_CHUNK_COUNT = 64
 EXPORT_METADATA_PREFIX = b"userseq."
+
+# The index of its first row in the frame, and its rows.
+Slice = tuple[int, pa.Table]
 
 # A second read of one of these would return only the rows that the first one left, usually none.
 _used_readers: weakref.WeakSet[object] = weakref.WeakSet()
@@ -83,7 +89,7 @@ def convert_index(table: pa.Table, required_columns: Sequence[str], properties: 
     so it raises `ValueError`.
     """
     for name, values in list_named_ranges(table).items():
-        if _fold_name(name) not in map(_fold_name, required_columns):
+        if fold_name(name) not in map(fold_name, required_columns):
             raise ValueError(
                 f"the frame has the RangeIndex {name!r}; call reset_index() to write it as a column, or "
                 "reset_index(drop=True) to omit it"
@@ -115,7 +121,7 @@ def _get_storage(column: pa.ChunkedArray) -> pa.ChunkedArray:
     return pa.chunked_array([chunk.storage for chunk in column.chunks], column.type.storage_type)
 
 
-def _fold_name(name: str) -> str:
+def fold_name(name: str) -> str:
     return re.sub(r"[\s_-]", "", name.lower())
 
 
@@ -131,19 +137,53 @@ def encode_table(table: pa.Table) -> bytes:
     return bytes(sink.getvalue())
 
 
-def fits_one_slice(table: pa.Table) -> bool:
+def may_lack_event_ids(table: pa.Table) -> bool:
+    """Return `False` only if a node reads an `event_id` in every row. It reads NaN, `""` and `"NULL"` as null."""
+    if table.column_names.count("event_id") != 1 or table["event_id"].null_count:
+        return True
+    ids = _get_storage(table["event_id"])
+    if pa.types.is_string(ids.type) or pa.types.is_large_string(ids.type):
+        # No spelling of null has a digit.
+        return not pc.all(pc.match_substring_regex(ids, "[0-9]")).as_py()
+    return not (pa.types.is_integer(ids.type) or pa.types.is_decimal(ids.type) or ids.type == pa.binary(16))
+
+
+def split_table(table: pa.Table, first_row: int = 0) -> Iterator[Slice]:
+    """Yield slices that are expected to fit one request. The ids of release 0.5.0 depend on their bounds."""
     is_small = table.nbytes <= MAX_SLICE_BYTES and table.num_rows * table.num_columns <= MAX_SLICE_CELL_COUNT
-    return bool((is_small and table.num_rows <= MAX_SLICE_ROW_COUNT) or table.num_rows <= 256)
-
-
-def split_table(table: pa.Table, first_row: int = 0) -> Iterator[tuple[int, pa.Table]]:
-    """Yield slices that each fit one request, with the index of their first row."""
-    middle = table.num_rows // 2
-    if fits_one_slice(table):
+    if (is_small and table.num_rows <= MAX_SLICE_ROW_COUNT) or table.num_rows <= 256:
         yield first_row, table
     else:
-        yield from split_table(_trim_dictionaries(table.slice(0, middle)), first_row)
-        yield from split_table(_trim_dictionaries(table.slice(middle)), first_row + middle)
+        for half_first_row, half in _halve_table(table, first_row):
+            yield from split_table(half, half_first_row)
+
+
+def send_slices(
+    slices: list[Slice],
+    send_slice: Callable[[int, int, pa.Table], dict[str, Any]],
+    should_split: Callable[[RequestError], bool],
+) -> list[dict[str, Any]]:
+    """Return the replies of `send_slice` for the index, the first row and the rows of each slice.
+
+    Only a node knows how far maps, structs and dictionaries expand. A slice that it refuses is replaced in `slices` by
+    its halves, if `should_split` accepts the error.
+    """
+    replies: list[dict[str, Any]] = []
+    while (index := len(replies)) < len(slices):
+        first_row, rows = slices[index]
+        try:
+            replies.append(send_slice(index, first_row, rows))
+        except RequestError as error:
+            if rows.num_rows <= 1 or not should_split(error):
+                raise
+            slices[index : index + 1] = _halve_table(rows, first_row)
+    return replies
+
+
+def _halve_table(table: pa.Table, first_row: int) -> Iterator[Slice]:
+    middle = table.num_rows // 2
+    yield first_row, _trim_dictionaries(table.slice(0, middle))
+    yield first_row + middle, _trim_dictionaries(table.slice(middle))
 
 
 def _trim_dictionaries(table: pa.Table) -> pa.Table:

@@ -64,8 +64,9 @@ class Client:
             retry_timeout,
         )
         self._request_timeout = request_timeout
-        # The sequence of this client's last `load`, `ingest` or `erase_users`, per dataset.
-        self._written_sequences: dict[str, int] = {}
+        # Per dataset, a set whose maximum is this client's last commit. Threads update it without a lock, which a
+        # forked child could inherit while it is held.
+        self._written_sequences: dict[str, set[int]] = {}
         self._warned_datasets: set[str] = set()
 
     def __enter__(self) -> Self:
@@ -133,7 +134,7 @@ class Client:
 
     def sql(self, text: str, parameters: Sequence[Any] = (), *, timeout_seconds: float = 60) -> pa.Table:
         """Run SQL with `parameters` as `$1`, `$2` and so on. It sees every commit that this client has waited for."""
-        min_snapshot = max(self._written_sequences.values(), default=0)
+        min_snapshot = max(map(self._get_written_sequence, self._written_sequences.copy()), default=0)
         variables = {"min_snapshot": str(min_snapshot), "statement_timeout": f"{timeout_seconds * 1000:.0f}"}
         body = encode_json({"sql": text, "parameters": list(parameters), "variables": variables}).encode()
         timeout = self._request_timeout + timeout_seconds
@@ -158,8 +159,7 @@ class Client:
         """
         body = _frames.encode_table(self._convert_index(dataset, _frames.convert_to_table(frame)))
         parameters = {"add_columns": add_columns, **_check_options(parse_options)}
-        commit = self._send_batch(dataset, body, _frames.ARROW_CONTENT_TYPE, parameters, idempotency_key)
-        return self._record_commit(dataset, commit)
+        return self._send_batch(dataset, body, _frames.ARROW_CONTENT_TYPE, parameters, idempotency_key)
 
     def load(
         self,
@@ -403,7 +403,7 @@ class Client:
         self.get_dataset(dataset)
         parameters = {"add_columns": add_columns, **_check_options(parse_options)}
         return Producer(
-            lambda body: self._send_batch(dataset, body, "application/x-ndjson", parameters)["sequence"],
+            lambda body: self._send_batch(dataset, body, "application/x-ndjson", parameters).sequence,
             batch_size,
             linger_seconds,
         )
@@ -438,7 +438,7 @@ class Client:
     def _convert_query(self, dataset: str, query: Query | Mapping[str, Any]) -> dict[str, Any]:
         fields: dict[str, Any] = query.to_dict() if isinstance(query, Query) else convert_to_fields(query)
         if dataset in self._written_sequences and not fields.keys() & {"snapshot", "min_snapshot"}:
-            fields["min_snapshot"] = self._written_sequences[dataset]
+            fields["min_snapshot"] = self._get_written_sequence(dataset)
         return fields
 
     def _download_table(self, path: str) -> pa.Table:
@@ -527,10 +527,11 @@ class Client:
     def _infer_schema(self, dataset: str, table: pa.Table, parameters: Mapping[str, Any]) -> dict[str, Any]:
         """Return the `definition` and the `parse_options` that a node infers from all slices of `table`."""
         path, query_string = _get_path(dataset, "inference"), _format_query_string(parameters)
-        statistics = [
-            self._send_slice("POST", f"{path}/statistics{query_string}", rows, first_row)
-            for first_row, rows in _frames.split_table(table)
-        ]
+        statistics = _frames.send_slices(
+            list(_frames.split_table(table)),
+            lambda _, first_row, rows: self._send_slice("POST", f"{path}/statistics{query_string}", rows, first_row),
+            _exceeds_body_limit,
+        )
         return self._request("POST", f"{path}/schema{query_string}", json.dumps(statistics).encode())
 
     def _send_slice(
@@ -545,10 +546,11 @@ class Client:
             raise _renumber_row(error, first_row) from None
 
     def _stage_table(self, dataset: str, load_path: str, table: pa.Table, options: Mapping[str, Any]) -> None:
+        slices = list(_frames.split_table(table))
         try:
-            self._stage_attempt(dataset, load_path, table, options)
+            self._stage_attempt(dataset, load_path, table, slices, options)
         except RequestError as error:
-            if error.code not in ("invalid_request", "conflict") or _frames.fits_one_slice(table):
+            if error.code not in ("invalid_request", "conflict") or len(slices) == 1:
                 raise
             # A later slice may decide a parse setting that an earlier one needed.
             try:
@@ -557,20 +559,32 @@ class Client:
                 raise error from None
             if all(value == options.get(name) for name, value in inferred_options.items()):
                 raise
-            self._stage_attempt(dataset, load_path, table, inferred_options)
+            self._stage_attempt(dataset, load_path, table, slices, inferred_options)
 
-    def _stage_attempt(self, dataset: str, load_path: str, table: pa.Table, options: Mapping[str, Any]) -> None:
+    def _stage_attempt(
+        self, dataset: str, load_path: str, table: pa.Table, slices: list[_frames.Slice], options: Mapping[str, Any]
+    ) -> None:
         part_path, attempt = f"{load_path}/parts/0", secrets.randbits(63)
-        slices, has_separator = list(_frames.split_table(table)), False
-        has_event_ids = table.column_names.count("event_id") == 1 and table["event_id"].null_count == 0
-        fingerprint = None if has_event_ids or not table.num_rows else fingerprint_values(table)
-        for index, (first_row, rows) in enumerate(slices):
+        fingerprint = fingerprint_values(table) if table.num_rows and _frames.may_lack_event_ids(table) else None
+
+        def stage_slice(index: int, first_row: int, rows: pa.Table) -> dict[str, Any]:
             path = f"{part_path}/attempts/{attempt}/slices/{index}{_format_query_string(options)}"
-            has_separator |= "decimal_separator" in self._send_slice("PUT", path, rows, first_row, fingerprint)
+            return self._send_slice("PUT", path, rows, first_row, fingerprint)
+
+        def should_split(error: RequestError) -> bool:
+            if not _exceeds_body_limit(error):
+                return False
+            # The ids of release 0.5.0 depend on the slices, which must therefore not depend on a node's memory.
+            return fingerprint is None or "--memory-limit" not in error.message or not self._has_legacy_ids(dataset)
+
+        has_separator = any("decimal_separator" in it for it in _frames.send_slices(slices, stage_slice, should_split))
         if has_separator and len(slices) > 1 and not options.get("decimal_separator"):
             self._check_decimal_separator(dataset, table, options)
         part = {"attempt": attempt, "slice_count": len(slices), "event_count": table.num_rows}
         self._request("PUT", part_path, encode_json(part).encode())
+
+    def _has_legacy_ids(self, dataset: str) -> bool:
+        return bool((self._request("GET", _get_path(dataset, "write-history")).get("id_scheme") or {}).get("legacy"))
 
     def _check_decimal_separator(self, dataset: str, table: pa.Table, options: Mapping[str, Any]) -> None:
         """Raise unless the dataset or all rows of `table` decide the separator, which one slice chose for the rest."""
@@ -582,7 +596,7 @@ class Client:
 
     def _send_batch(
         self, dataset: str, body: bytes, content_type: str, parameters: Mapping[str, Any], key: str | None = None
-    ) -> dict[str, Any]:
+    ) -> Commit:
         headers = {"Content-Type": content_type, **_build_key_header(key)}
         commit = self._request(
             "POST", _get_path(dataset, "events") + _format_query_string(parameters), body, headers=headers
@@ -590,10 +604,15 @@ class Client:
         if "identity_warning" in commit and dataset not in self._warned_datasets:
             self._warned_datasets.add(dataset)
             logging.getLogger("userseq").warning("%s", commit["identity_warning"])
-        return commit
+        return self._record_commit(dataset, commit)
+
+    def _get_written_sequence(self, dataset: str) -> int:
+        return max(self._written_sequences[dataset].copy())
 
     def _record_commit(self, dataset: str, body: Mapping[str, Any]) -> Commit:
-        self._written_sequences[dataset] = max(body["sequence"], self._written_sequences.get(dataset, 0))
+        sequences = self._written_sequences.setdefault(dataset, {body["sequence"]})
+        sequences.add(body["sequence"])
+        sequences.difference_update(sorted(sequences.copy())[:-1])
         return Commit(**{field.name: body[field.name] for field in fields(Commit) if field.name in body})
 
     def _request(
@@ -671,6 +690,11 @@ def _parse_schedule(body: Mapping[str, Any]) -> Schedule:
     next_due_at = datetime.fromisoformat(body["next_due_at"])
     last_due_at = body["last_due_at"] and datetime.fromisoformat(body["last_due_at"])
     return Schedule(body["name"], body["owner"], body["definition"], next_due_at, last_due_at, body["last_error"])
+
+
+def _exceeds_body_limit(error: RequestError) -> bool:
+    """Return whether `error` concerns the size of one request, and not a limit of the dataset."""
+    return error.code == "too_large" and error.message.startswith(("request body: ", "the body has "))
 
 
 def _renumber_row(error: RequestError, first_row: int) -> RequestError:
