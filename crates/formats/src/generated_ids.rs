@@ -5,7 +5,7 @@
 //! | of a file | its bytes and directory values | the position |
 //! | of a slice | its bytes, part and index | the position |
 //! | of a data frame | the fingerprint of its values | the position |
-//! | of a live batch | its rows in any format and order, and the client's key | the rank among ties, by the hash of the values |
+//! | of a live batch | its rows in any format and order, and the client's key or offsets | the rank among ties, by the hash of the values |
 //! | of a stream, or with `_occurrence` | the row's own values, and the stream's first row | the index among identical rows |
 //!
 //! Besides the input, they depend only on the dataset's [`IdScheme`].

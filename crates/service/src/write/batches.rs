@@ -1,5 +1,6 @@
 //! Commits live batches.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -9,7 +10,7 @@ use userseq_cluster::BatchKey;
 use userseq_formats::{Body, Format};
 use userseq_model::{
     DateLabels, ErrorCode, EventBatch, FileDigests, FloatLabels, OffsetUpdate, ParseOptions, Principal, PropertyType,
-    Result, Role, count_conflicts,
+    RETRY_KEY_PREFIX, Result, Role, count_conflicts,
 };
 use userseq_runtime::JobPriority;
 
@@ -30,6 +31,22 @@ pub struct BatchRequest {
     pub parse_options: ParseOptions,
     /// The files that the batch has all rows of. It then does not count as a feed, and is refused if they need a load.
     pub files: Option<FileDigests>,
+}
+
+impl BatchRequest {
+    /// Returns what distinguishes the rows without an id from those of an equal batch: the client's idempotency key, or
+    /// else the offsets. Generated ids depend on the result, so it must never change.
+    fn build_identity_key(&self) -> Option<String> {
+        let client_key = self.idempotency_key.clone().filter(|key| !key.starts_with(RETRY_KEY_PREFIX));
+        client_key.or_else(|| {
+            let OffsetUpdate { source, partitions } = self.offsets.as_ref()?;
+            // Each `to` commits only once, since offsets only advance.
+            let ends = BTreeMap::from_iter(partitions.iter().map(|range| (range.partition, range.to)));
+            let ends = String::from_iter(ends.iter().map(|(partition, to)| format!("{partition}:{to},")));
+            // No header has a line break, so this is no client's key.
+            Some(format!("offsets\n{ends}\n{source}"))
+        })
+    }
 }
 
 /// A request, and its body.
@@ -111,11 +128,11 @@ impl WriteService {
         batch: &LiveBatch,
         options: ParseOptions,
     ) -> Result<(Body, Option<BatchKey>, ReadReport<Commit>)> {
-        let key = batch.request.idempotency_key.clone();
+        let (key, identity_key) = (batch.request.idempotency_key.clone(), batch.request.build_identity_key());
         let id_dataset = Arc::clone(&dataset);
         let finish = move |body: &mut Body| {
             let Dataset { identity, id_scheme, schema, .. } = &*id_dataset;
-            body.assign_live_ids(key.as_deref(), (id_scheme, schema));
+            body.assign_live_ids(identity_key.as_deref(), (id_scheme, schema));
             let event_count = body.batches.iter().map(|batch| batch.len() as u64).sum();
             let outcome = Commit {
                 sequence: 0,
@@ -151,5 +168,26 @@ impl WriteService {
         let Some(sequence) = self.node.find_batch_sequence(&dataset, &key).await? else { return Ok(None) };
         reply.outcome.sequence = sequence.0;
         Ok(Some(reply))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use userseq_model::OffsetRange;
+
+    use super::*;
+
+    #[test]
+    fn identity_key_of_offsets_is_stable_and_yields_to_a_client_key() {
+        let create_range =
+            |(partition, to)| OffsetRange { partition, from: None, to, checksum: None, leader_epoch: None };
+        let offsets =
+            OffsetUpdate { source: "clicks".to_owned(), partitions: [(3, 7), (0, 12)].map(create_range).into() };
+        let build_key = |key: Option<&str>| {
+            let (idempotency_key, offsets) = (key.map(str::to_owned), Some(offsets.clone()));
+            BatchRequest { idempotency_key, offsets, ..BatchRequest::default() }.build_identity_key().unwrap()
+        };
+        let offsets_key = "offsets\n0:12,3:7,\nclicks";
+        assert_eq!([None, Some("retry-1"), Some("monday")].map(build_key), [offsets_key, offsets_key, "monday"]);
     }
 }
