@@ -3,13 +3,15 @@
 import os
 import subprocess
 
+import psycopg
 import pytest
 
+from support.sql_oracle import connect
+
 EVENTS_CSV = "user_id,timestamp,event_type,city\nana,2026-11-02T09:00:00Z,purchase,Köln\n"
-OPEN_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="invalid UTF-8 becomes U+FFFD")
 
 
-@pytest.mark.parametrize("encoding", [pytest.param("cp1252", marks=OPEN_BUG), "utf-8"])
+@pytest.mark.parametrize("encoding", ["cp1252", "utf-8"])
 def test_statement_in_other_encoding_is_correct_or_refused(cluster, encoding):
     """The trigger is the encoding WIN1252, which `psql` declares on a Western Windows system."""
     cluster.run_checked_command("load", "ads", cluster.write_file("events.csv", EVENTS_CSV))
@@ -24,3 +26,13 @@ def test_statement_in_other_encoding_is_correct_or_refused(cluster, encoding):
         assert encoding != "utf-8" and b"encoding" in result.stderr, result.stderr
     elif result.stdout != b"1\n":
         pytest.fail(f"expected the count 1 or an error, actual {result.stdout!r}")
+
+
+@pytest.mark.parametrize("parameters", [None, [1]], ids=["simple", "extended"])
+def test_session_continues_after_invalid_bytes(cluster, parameters):
+    """A replacement character that the client has sent is ordinary text."""
+    suffix = b" WHERE 1 = %s" if parameters else b""
+    with connect(cluster) as connection:
+        with pytest.raises(psycopg.errors.CharacterNotInRepertoire, match="0xf6"):
+            connection.execute(b"SELECT 'K\xf6ln'" + suffix, parameters)
+        assert connection.execute("SELECT 'K\ufffdln'".encode() + suffix, parameters).fetchall() == [("K\ufffdln",)]

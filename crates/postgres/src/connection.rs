@@ -1,13 +1,11 @@
 //! Reads and answers the messages of one connection.
 
-use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
-use std::task::Poll;
 use std::time::Duration;
 
-use futures::{SinkExt, StreamExt};
+use futures::SinkExt;
 use pgwire::api::cancel::DefaultCancelHandler;
 use pgwire::api::query::send_ready_for_query;
 use pgwire::api::{ClientInfo, ConnectionHandle, NoopHandler, PgWireConnectionState};
@@ -20,14 +18,11 @@ use tokio::io::Interest;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use userseq_model::catch_panic;
-
 use crate::extended::NamedObjects;
+use crate::messages::{Message, read_message};
 use crate::{Client, Connection, PostgresServer};
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(30);
-/// The protocol library would buffer a gigabyte.
-const MAX_MESSAGE_BYTES: usize = 4 << 20;
 /// The last message, such as a request to cancel, may come with the end of the stream.
 const CLOSE_GRACE_PERIOD: Duration = Duration::from_secs(1);
 
@@ -64,23 +59,16 @@ impl PostgresServer {
         });
         let mut objects = NamedObjects::default();
         loop {
-            use PgWireConnectionState::{AuthenticationInProgress, AwaitingStartup};
+            use PgWireConnectionState::{AuthenticationInProgress, AwaitingStartup, AwaitingSync};
             let is_starting = matches!(socket.state(), AwaitingStartup | AuthenticationInProgress);
-            let read_message = poll_fn(|context| match catch_panic(|| socket.poll_next_unpin(context)) {
-                Err(_) => Poll::Ready(Err("a message is malformed".to_owned())),
-                Ok(Poll::Pending) if socket.read_buffer().len() > MAX_MESSAGE_BYTES => {
-                    Poll::Ready(Err(format!("a message has over {MAX_MESSAGE_BYTES} bytes")))
-                }
-                Ok(poll) => poll.map(|message| message.transpose().map_err(|error| error.to_string())),
-            });
             let message = tokio::select! {
                 biased;
-                message = read_message => message,
+                message = read_message(&mut socket) => message,
                 () = sleep_until(startup_deadline), if is_starting => Err(format!("the startup took over {STARTUP_TIMEOUT:?}")),
                 () = &mut eviction => Err("the node has too many connections".to_owned()),
             };
-            let message = match message {
-                Ok(None | Some(PgWireFrontendMessage::Terminate(_))) => return Ok(()),
+            let Message { content: message, encoding_error } = match message {
+                Ok(None | Some(Message { content: PgWireFrontendMessage::Terminate(_), .. })) => return Ok(()),
                 Ok(Some(message)) => message,
                 Err(reason) => {
                     let error = ErrorInfo::new("FATAL".to_owned(), "08000".to_owned(), reason);
@@ -100,6 +88,8 @@ impl PostgresServer {
                     cancel_handler.clone(),
                 )
                 .await
+            } else if let Some(error) = encoding_error.filter(|_| !matches!(socket.state(), AwaitingSync)) {
+                Err(error)
             } else {
                 // The future of every connection, also over HTTP, would otherwise have its size.
                 Box::pin(connection.answer_message(&mut socket, &mut objects, message)).await

@@ -9,8 +9,7 @@ use pgwire::api::results::{DataRowEncoder, FieldFormat, FieldInfo};
 use pgwire::error::{ErrorInfo, PgWireError, PgWireResult};
 use pgwire::messages::PgWireBackendMessage;
 use pgwire::messages::data::{DataRow, RowDescription};
-use rust_decimal::Decimal;
-use userseq_sql::arrow::array::{Array, ArrayRef};
+use userseq_sql::arrow::array::{Array, ArrayRef, AsArray};
 use userseq_sql::arrow::datatypes::{DataType, Field, Schema};
 use userseq_sql::{Rows, format_decimal, format_values};
 
@@ -104,8 +103,16 @@ fn encode_field(
         _ if data_type.is_null() || array.is_null(row) => encoder.encode_field(&None::<&str>),
         FieldFormat::Text if data_type.is_decimal() => encoder.encode_field(&format_decimal(array, row)),
         FieldFormat::Binary if data_type.is_decimal() => {
-            let decimal = format_decimal(array, row).map(|text| Decimal::from_str_exact(&text)).transpose();
-            encoder.encode_field(&decimal.map_err(|error| PgWireError::ApiError(error.into()))?)
+            encoder.encode_field(&format_decimal(array, row).as_deref().map(encode_numeric))
+        }
+        FieldFormat::Binary
+            if let Some(lists) = array.as_list_opt::<i32>()
+                && lists.value_type().is_decimal()
+                && *field.datatype() == Type::NUMERIC_ARRAY =>
+        {
+            let items = lists.value(row);
+            let encode_item = |index| format_decimal(&items, index).as_deref().map(encode_numeric);
+            encoder.encode_field(&Vec::from_iter((0..items.len()).map(encode_item)))
         }
         FieldFormat::Text if data_type.is_temporal() || data_type.is_floating() || data_type.is_nested() => {
             let text = format_values(&array.slice(row, 1)).map_err(|error| convert_error(error, ""))?;
@@ -113,4 +120,19 @@ fn encode_field(
         }
         _ => encode_value(encoder, array, row, arrow_field, field),
     }
+}
+
+/// Returns the binary `numeric` of `text`, which has digits, and may have a minus sign and a point. The libraries hold 28 digits.
+fn encode_numeric(text: &str) -> Vec<u8> {
+    let (sign, magnitude) = text.strip_prefix('-').map_or((0, text), |magnitude| (0x4000, magnitude));
+    let (whole, fraction) = magnitude.split_once('.').unwrap_or((magnitude, ""));
+    let (whole_width, fraction_width) = (whole.len().next_multiple_of(4), fraction.len().next_multiple_of(4));
+    let digits = format!("{whole:0>whole_width$}{fraction:0<fraction_width$}");
+    let parse_group = |group: &[u8]| group.iter().fold(0, |value, digit| value * 10 + i16::from(digit - b'0'));
+    let mut groups = Vec::from_iter(digits.as_bytes().chunks(4).map(parse_group).skip_while(|&group| group == 0));
+    // The first group is multiplied by `10000^weight`.
+    let weight = if groups.is_empty() { 0 } else { groups.len() as i16 - 1 - (fraction_width / 4) as i16 };
+    while groups.pop_if(|group| *group == 0).is_some() {}
+    let header = [groups.len() as i16, weight, sign, fraction.len() as i16];
+    header.into_iter().chain(groups).flat_map(i16::to_be_bytes).collect()
 }

@@ -8,6 +8,7 @@ mod cursors;
 mod encoding;
 mod errors;
 mod extended;
+mod messages;
 mod parameters;
 mod simple;
 
