@@ -15,7 +15,6 @@ from support.tcp_proxy import TcpProxy
 # Above 1/32 of the node's --memory-limit, which is its budget for slices.
 UNTHROTTLED_BYTES = 40 << 20
 SLOW_BYTES_PER_SECOND = 125_000
-OPEN_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="one slow slice holds the only overdraft")
 
 
 class ThrottlingProxy(TcpProxy):
@@ -41,7 +40,7 @@ def build_frame(row_count, column_count):
 
 
 @pytest.mark.extended
-@pytest.mark.parametrize("bytes_per_second", [pytest.param(SLOW_BYTES_PER_SECOND, marks=OPEN_BUG), 1e9])
+@pytest.mark.parametrize("bytes_per_second", [SLOW_BYTES_PER_SECOND, 1e9])
 def test_small_load_succeeds_beside_slow_load(bytes_per_second):
     """The trigger is a link of 1 Mbit/s for a `userseq load` into another dataset."""
     with (

@@ -11,6 +11,7 @@ mod outputs;
 mod resumption;
 pub mod security;
 mod server;
+mod spool;
 mod volatile_disk;
 
 pub use config::NodeConfig;

@@ -29,6 +29,7 @@ use crate::objects::ObjectReader;
 use crate::outputs::OutputWriter;
 use crate::resumption::wait_until_restart_is_due;
 use crate::security::{ClusterSecret, NodeTls, SecurityError};
+use crate::spool::DiskSpool;
 use crate::volatile_disk::open_volatile_disk;
 
 /// Holds the connections of a burst of dashboard queries.
@@ -161,7 +162,8 @@ impl Server {
         });
         let secret_id = secret.as_ref().map(|secret| secret.get_id());
         let token_verifier = secret.map(|secret| Box::new(move |token: &str| secret.verify_token(token)) as _);
-        let services = Services::start(&environment, &node, &node_config, disk.clone(), token_verifier).await;
+        let spool = Arc::new(DiskSpool::new(config.data_directory.clone(), disk.clone()));
+        let services = Services::start(&environment, &node, &node_config, disk.clone(), spool, token_verifier).await;
         let sql = SqlService::new(environment.clone(), node.clone(), &node_config, services.queries.clone());
         let postgres = PostgresServer::new(sql.clone(), services.authenticator.clone(), acceptor.as_ref());
         let api = Api::new(

@@ -21,7 +21,7 @@ pub use access::{Authenticator, TokenVerifier, authorize_dataset, authorize_filt
 pub use datasets::{describe_dataset, read_dataset, read_dataset_with_quorum};
 pub use query::{AdmittedExport, ExportPart, ExportPermit, ExportRequest, QueryService, SnapshotReader};
 pub use revocations::Revocations;
-pub use upload::Upload;
+pub use upload::{SpoolFile, SpoolHandle, Upload, UploadSpool};
 use userseq_cluster::{Node, NodeConfig};
 pub use userseq_model::{Principal, Role};
 use userseq_runtime::Environment;
@@ -53,13 +53,14 @@ impl Services {
         node: &Node,
         config: &NodeConfig,
         disk: Arc<dyn Disk>,
+        spool: Arc<dyn UploadSpool>,
         token_verifier: Option<TokenVerifier>,
     ) -> Self {
         let revocations = Revocations::start(environment, node.catalog().clone(), disk).await;
         Self {
             authenticator: Arc::new(Authenticator::new(node.clone(), token_verifier, revocations)),
             queries: Arc::new(QueryService::new(environment.clone(), node.clone(), config)),
-            writes: Arc::new(WriteService::new(environment.clone(), node.clone(), config)),
+            writes: Arc::new(WriteService::new(environment.clone(), node.clone(), config, spool)),
         }
     }
 }

@@ -27,7 +27,7 @@ pub use self::batches::BatchRequest;
 pub use self::inference::{ColumnStatistics, InferenceOptions, InferredSchema};
 pub use self::slices::SliceOptions;
 pub use self::tables::TableRequest;
-use crate::upload::UploadBudget;
+use crate::upload::{UploadBudget, UploadSpool};
 
 /// The memory for request bodies on a node without a memory limit.
 const DEFAULT_UPLOAD_BYTES: u64 = 2 << 30;
@@ -47,14 +47,14 @@ pub struct WriteService {
 }
 
 impl WriteService {
-    pub(crate) fn new(environment: Environment, node: Node, config: &NodeConfig) -> Self {
+    pub(crate) fn new(environment: Environment, node: Node, config: &NodeConfig, spool: Arc<dyn UploadSpool>) -> Self {
         let upload_bytes = config.memory_limit.map_or(DEFAULT_UPLOAD_BYTES, |limit| limit / 16);
         let decoded_bytes = config.memory_limit.map_or(u64::MAX, |limit| (limit / 2).max(MIN_DECODED_BODY_BYTES));
         Self {
             environment,
             node,
-            uploads: UploadBudget::new(upload_bytes as usize),
-            slice_uploads: UploadBudget::for_slices(upload_bytes as usize / 2),
+            uploads: UploadBudget::new(upload_bytes as usize, Arc::clone(&spool)),
+            slice_uploads: UploadBudget::for_slices(upload_bytes as usize / 2, spool),
             decoded_bodies: BodyBudget::new(decoded_bytes),
             // A live batch need not wait for a table or for the inference of a schema, even on one core.
             parser_slots: Arc::new(Semaphore::new(config.thread_count + 2)),
