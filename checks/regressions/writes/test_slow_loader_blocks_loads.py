@@ -7,7 +7,8 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from userseq import Client, UnavailableError
+import urllib3
+from userseq import Client, Count, UnavailableError
 
 from support.harness import Cluster, wait_until
 from support.tcp_proxy import TcpProxy
@@ -56,3 +57,24 @@ def test_small_load_succeeds_beside_slow_load(bytes_per_second):
             client.load("ads", build_frame(100_000, 1))
         except UnavailableError as error:
             pytest.fail(f"a load of 100,000 rows failed on an idle node: {error}")
+
+
+@pytest.mark.parametrize("has_length", [True, False])
+def test_body_with_pause_is_stored_whole(cluster, has_length):
+    """After a second, the node moves the first half of the body to a file."""
+    row_count = 200_000
+    rows = "".join(f"{index},1790000000,view,{index}\n" for index in range(row_count))
+    body = f"user_id,timestamp,event_type,amount\n{rows}".encode()
+
+    def generate_halves():
+        yield body[: len(body) // 2]
+        time.sleep(3)
+        yield body[len(body) // 2 :]
+
+    with Client(cluster.urls) as client:
+        client.put_dataset("ads", {"amount": "integer"})
+        headers = {"Content-Type": "text/csv"} | ({"Content-Length": str(len(body))} if has_length else {})
+        url = f"{cluster.urls[0]}/v1/datasets/ads/events"
+        reply = urllib3.request("POST", url, body=generate_halves(), headers=headers, timeout=60, retries=False).json()
+        [totals] = client.query("ads", Count(sum="amount", min_snapshot=reply["sequence"])).rows
+    assert (totals["events"], totals["sum"]) == (row_count, sum(range(row_count)))
