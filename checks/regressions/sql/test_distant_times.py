@@ -27,7 +27,7 @@ def test_function_accepts_distant_event(cluster, expression, year):
     check_row_count(cluster, f"{year}-01-01T00:00:00Z", f"SELECT {expression}, count(*) FROM ads GROUP BY 1")
 
 
-@pytest.mark.parametrize("year", [pytest.param("9999", marks=OPEN_BUG), "2199"])
+@pytest.mark.parametrize("year", ["9999", "2199"])
 def test_comparison_accepts_distant_bound(cluster, year):
     """The trigger is the usual constant for an open end."""
     sql = f"SELECT user_id FROM ads WHERE timestamp BETWEEN '2026-01-01' AND '{year}-12-31'"
