@@ -8,9 +8,6 @@ from support.harness import wait_until
 from support.manual_cluster import ManualCluster
 
 REMOVAL_TIMEOUT_SECONDS = 90
-OPEN_BUG = pytest.mark.xfail(
-    raises=pytest.fail.Exception, reason="no obstacle is reported while the only target is down"
-)
 
 
 def list_nodes(cluster):
@@ -19,7 +16,7 @@ def list_nodes(cluster):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=OPEN_BUG), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_removal_names_only_target_that_is_dead(has_trigger):
     """Steps: remove one node of a zone of two. With the trigger, the other one has been killed."""
     with ManualCluster(4, thread_count=1) as cluster:

@@ -9,7 +9,7 @@ use userseq_catalog::{
 };
 use userseq_engine::ProjectionStatistics;
 use userseq_model::{Error, ErrorCode, EventBatch, OffsetUpdate, Principal, Property, Result};
-use userseq_runtime::{Rpc, Traffic, frame};
+use userseq_runtime::{Peer, Rpc, Traffic, frame};
 use userseq_storage::{CacheStatistics, Disk, StoreStatistics};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -151,7 +151,7 @@ impl Node {
     /// Drains the member with the id or address `name` and waits until it is removed. Safe to repeat.
     ///
     /// Fails with `conflict` if only an uncommitted load holds the member, whose removal then completes once that load ends.
-    /// So it does if the member must keep its vote while others are down.
+    /// So it does if the member must keep its vote or its partitions while others are down.
     pub async fn remove_node(&self, name: &str) -> Result<()> {
         let node_id = self.catalog().read_linearizable().await?.resolve_node_name(name)?;
         self.catalog().propose(DrainMember { node_id }).await?;
@@ -164,16 +164,26 @@ impl Node {
             if is_removed(&state) || !state.refers_to(node_id) {
                 return Some(Ok(()));
             }
-            let peers = state.list_awaited_successors(node_id, outage_duration);
-            let names =
-                Vec::from_iter(peers.iter().map(|peer| format!("{} (id {})", peer.address, peer.id))).join(", ");
-            (!peers.is_empty()).then(|| {
-                let message = format!(
-                    "node {name} must keep its catalog vote while these nodes are down: {names}. It is removed once they \
-                     return or are removed, or once a new node joins"
-                );
-                Err(Error::new(ErrorCode::Conflict, message))
-            })
+            let format_names = |peers: Vec<&Peer>| {
+                Vec::from_iter(peers.iter().map(|peer| format!("{} (id {})", peer.address, peer.id))).join(", ")
+            };
+            let successors = format_names(state.list_awaited_successors(node_id, outage_duration));
+            let targets = format_names(state.list_awaited_targets(node_id, outage_duration));
+            let message = if !successors.is_empty() {
+                format!(
+                    "node {name} must keep its catalog vote while these nodes are down: {successors}. It is removed once \
+                     they return or are removed, or once a new node joins"
+                )
+            } else if !targets.is_empty() {
+                format!(
+                    "node {name} keeps its partitions while the nodes that are to receive them are down: {targets}. It is \
+                     removed once they return or are removed, or have been down for {:?}",
+                    self.context.config.catalog.repair_delay
+                )
+            } else {
+                return None;
+            };
+            Some(Err(Error::new(ErrorCode::Conflict, message)))
         };
         self.context.wait_for(find_outcome).await?;
         // The member waits only for loads that began before it was released. The oldest one is thus always among them.

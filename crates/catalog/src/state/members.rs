@@ -184,6 +184,24 @@ impl CatalogState {
         down_members.into_iter().filter(|_| is_blocked).map(|member| &member.peer).collect()
     }
 
+    /// Returns the members that have been down for `min_duration`, and are the only ones that are yet to receive some
+    /// partition of the draining `node_id`.
+    pub fn list_awaited_targets(&self, node_id: NodeId, min_duration: Duration) -> Vec<&Peer> {
+        let is_down = |id: &NodeId| {
+            self.members.get(id).and_then(|member| member.down_since).is_some_and(|it| self.clock >= it + min_duration)
+        };
+        let mut awaited_ids = std::collections::BTreeSet::new();
+        for partition in self.placement.partitions.iter().filter(|partition| partition.replicas.contains(&node_id)) {
+            let group = &self.placement.groups[partition.group_index];
+            let target_ids = group.iter().filter(|id| !partition.replicas.contains(id));
+            if !group.contains(&node_id) && partition.replicas.len() <= REPLICA_COUNT && target_ids.clone().all(is_down)
+            {
+                awaited_ids.extend(target_ids);
+            }
+        }
+        awaited_ids.into_iter().filter_map(|id| self.get_peer(id)).collect()
+    }
+
     /// Returns whether `node_id` is a member that is up.
     pub fn is_up(&self, node_id: NodeId) -> bool {
         self.members.get(&node_id).is_some_and(Member::is_up)
