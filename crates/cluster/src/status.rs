@@ -141,6 +141,24 @@ impl Node {
         let state = self.catalog().get_state();
         count_under_replicated(&state, &reports, list_current_replicas(&state, &reports, sequence, true))
     }
+
+    /// Returns [`ClusterStatus::unavailable_partitions`], but contacts only the other replicas of the partitions that this
+    /// node is rebuilding. The rest count as current while they are up, so the maximum over all nodes is 0 only if every
+    /// partition is available.
+    pub async fn count_unavailable_partitions(&self) -> u64 {
+        let (state, node_id) = (self.catalog().get_state(), self.context.node_id());
+        let mut reports = poll_nodes(&self.context, [node_id].into()).await;
+        let is_rebuilding = |partition: &&Partition| {
+            let range = reports.get(&node_id).and_then(|report| report.find_range(partition.range));
+            partition.replicas.contains(&node_id) && range.is_none_or(|range| range.is_recovering)
+        };
+        let replica_ids = state.placement.partitions.iter().filter(is_rebuilding).flat_map(|it| &it.replicas).copied();
+        let peer_ids = replica_ids.filter(|id| *id != node_id && state.is_up(*id)).collect();
+        reports.extend(poll_nodes(&self.context, peer_ids).await);
+        // A replica that merely lags is about to answer.
+        let replicas = list_current_replicas(&state, &reports, Sequence::ZERO, true);
+        replicas.iter().filter(|node_ids| node_ids.is_empty()).count() as u64
+    }
 }
 
 /// Returns [`ClusterStatus::under_replicated_partitions`] for the current `replicas` of each partition. One that lacks
@@ -164,15 +182,16 @@ fn count_under_replicated(state: &CatalogState, reports: &Reports, mut replicas:
     (replicas.iter().filter(is_under_replicated).count() as u64).max(is_catalog_under_replicated.into())
 }
 
+async fn poll_nodes(context: &Context, node_ids: BTreeSet<NodeId>) -> Reports {
+    let outcomes = call_nodes(context, node_ids, ReadProgress).await;
+    outcomes.into_iter().filter_map(|(node_id, report)| Some((node_id, report.ok()?))).collect()
+}
+
 /// Polls `node_ids`, and gives those that have not applied `sequence` one epoch interval to do so.
 async fn collect_reports(context: &Context, node_ids: BTreeSet<NodeId>, sequence: Sequence) -> Reports {
-    let poll_nodes = async |node_ids| {
-        let outcomes = call_nodes(context, node_ids, ReadProgress).await;
-        Reports::from_iter(outcomes.into_iter().filter_map(|(node_id, report)| Some((node_id, report.ok()?))))
-    };
     let is_lagging =
         |report: &Progress| report.ranges.iter().any(|range| !range.is_recovering && range.applied_sequence < sequence);
-    let mut reports = poll_nodes(node_ids).await;
+    let mut reports = poll_nodes(context, node_ids).await;
     for _ in 0..REPEATED_POLL_COUNT {
         let lagging_reports = reports.iter().filter(|(_, report)| is_lagging(report));
         let node_ids = BTreeSet::from_iter(lagging_reports.map(|(node_id, _)| *node_id));
@@ -180,7 +199,7 @@ async fn collect_reports(context: &Context, node_ids: BTreeSet<NodeId>, sequence
             break;
         }
         tokio::time::sleep(context.config.catalog.epoch_interval / REPEATED_POLL_COUNT).await;
-        reports.extend(poll_nodes(node_ids).await);
+        reports.extend(poll_nodes(context, node_ids).await);
     }
     reports
 }

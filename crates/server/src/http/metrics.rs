@@ -165,6 +165,7 @@ async fn collect_gauges(api: &Api) -> Registry {
         let state = api.node.catalog().get_state();
         let lag_seconds = get_lag_seconds(state.published.watermark, api.environment.get_wall_time());
         let under_replicated_count = api.node.count_under_replicated_partitions().await;
+        let unavailable_count = api.node.count_unavailable_partitions().await;
         add("snapshot", "The newest snapshot", api.node.record_returned_snapshot().sequence.0 as f64);
         add("watermark_lag_seconds", "The current time minus the watermark", lag_seconds);
         add("log_segments", "Log segments that some replica has not flushed", state.segments.len() as f64);
@@ -173,7 +174,7 @@ async fn collect_gauges(api: &Api) -> Registry {
             "Partitions with too few current replicas or zones",
             under_replicated_count as f64,
         );
-        add("unavailable_partitions", "Partitions with no live replica", state.count_unavailable_partitions() as f64);
+        add("unavailable_partitions", "Partitions with no live, intact replica", unavailable_count as f64);
     }
     registry
 }
