@@ -17,4 +17,7 @@ nodes then joined, all three replicas went out of service and every query failed
 [another bug](bug-new-nodes-take-full-group-out-of-service.md) with this symptom, and was not repeated without it. But a copy, a split and
 a release each flush the store, so all of them would have to wait for space too.
 
+**Weighed, not built.** A file of 32 MiB that a node allocates at its start, and deletes below 16 MiB. It would cover the sizes of both tests, but only moves the bound:
+a writer that keeps filling the disk takes the freed space too, and larger batches still do not fit. It also changes the usable size of every small disk in the other tests of full disks.
+
 **Tests.** `suddenly_full_group_blocks_deletion` and `batch_without_room_blocks_deletion` are expected to fail.

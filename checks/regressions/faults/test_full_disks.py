@@ -99,9 +99,7 @@ def test_cluster_restarts_beside_voter_with_full_disk():
             pytest.fail(f"a batch got {response}; the override got {override}; then {send_batch(cluster, 20)}")
 
 
-@pytest.mark.slow
 @pytest.mark.usefixtures("private_namespaces")
-@pytest.mark.xfail(raises=pytest.fail.Exception, reason="Restarted voters wait for a voter whose disk is read-only")
 def test_cluster_restarts_beside_voter_with_read_only_disk():
     """A cluster restarts beside a voter with a read-only disk.
 

@@ -111,16 +111,14 @@ def test_purge_waits_for_open_load_of_earlier_release():
 
 @pytest.mark.releases
 @pytest.mark.usefixtures("private_namespaces")
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception, reason="No node serves after an upgrade from 0.3.0 if the disk of one voter is full"
-)
-def test_upgrade_completes_beside_voter_with_full_disk():
+@pytest.mark.parametrize("release", ["0.3.0", "0.5.0"])
+def test_upgrade_completes_beside_voter_with_full_disk(release):
     """An upgrade completes beside a voter with a full disk.
 
-    Steps: three nodes of release 0.3.0 commit a batch and are killed. Other files fill the disk of node 2. Start
-    the current build on every node, and send a batch for 30 s.
+    Steps: three nodes of `release` commit a batch and are killed. Other files fill the disk of node 2. Start
+    the current build on every node, and send a batch for 30 s. Then free the space.
     """
-    binary_path = get_binary_path("0.3.0")
+    binary_path = get_binary_path(release)
     with TmpfsCluster(3, disk_mebibytes=120, thread_count=1, binary_path=binary_path) as cluster:
         for index in range(3):
             cluster.start_node(index)
@@ -138,6 +136,9 @@ def test_upgrade_completes_beside_voter_with_full_disk():
             cluster.send_rows("ads", [("ben", 1790000000, "click")])
         except TimeoutError as error:
             pytest.fail(f"{error}; /v1/ready returns {cluster.request('GET', '/v1/ready')}")
+        assert cluster.request("GET", "/v1/ready", index=2)[0] == 503
+        (path / "other-file").unlink()
+        cluster.wait_until_healthy(range(3))
 
 
 @pytest.mark.releases

@@ -21,27 +21,7 @@ impl Catalog {
     /// Opens the `catalog` directory of `disk`, registers the catalog's services and joins in the background.
     pub async fn start(rpc: Rpc, disk: Arc<dyn Disk>, config: CatalogConfig) -> Result<Self, CatalogError> {
         let identity = IdentityFile::open(rpc.environment().clone(), disk.clone()).await?;
-        if let Some(id) = identity.get().cluster_id.filter(|id| !config.admits_cluster(*id)) {
-            return Err(join::reject_request(format!("--cluster-id differs from the data directory's cluster, {id}")));
-        }
-        let context = Arc::new(Context {
-            node_id: identity.get().node_id,
-            boot_id: BootId(rpc.environment().generate_random()),
-            rpc,
-            disk,
-            config,
-            identity,
-            addresses: AddressBook::default(),
-            feed: Arc::default(),
-            tree: tree::Tree::default(),
-            commit_rounds: Default::default(),
-            leader_statuses: Default::default(),
-            voter: raft::VoterSlot::default(),
-            readiness: watch::Sender::new(Err(join::describe_missing_cluster(&[]))),
-            out_of_service_reason: OnceLock::new(),
-            original_absence: SetOnce::new(),
-        });
-        context.addresses.insert(context.get_peer());
+        let context = create_context(rpc, disk, config, identity)?;
         if context.identity.get().cluster_id.is_none() {
             context.save_address().await?;
         }
@@ -53,6 +33,15 @@ impl Catalog {
         tree::start(&context);
         join::start(&context);
         Ok(Self(context))
+    }
+
+    /// For a node that cannot start because `disk` accepts no writes: reports its Raft log to restarted voters, which
+    /// would otherwise wait for it, until the environment of `rpc` shuts down. Fails unless it is one of several voters.
+    pub async fn start_read_only(rpc: Rpc, disk: Arc<dyn Disk>, config: CatalogConfig) -> Result<(), CatalogError> {
+        let identity = IdentityFile::read(rpc.environment().clone(), disk.clone()).await?;
+        let context = create_context(rpc, disk, config, identity)?;
+        branch_file::start(&context).await?;
+        Ok(raft::start_read_only(&context).await?)
     }
 
     /// The id of this node's data directory.
@@ -148,4 +137,34 @@ impl Catalog {
     pub async fn override_quorum(&self) -> Result<(), CatalogError> {
         self.0.run_to_completion(raft::override_quorum(self.0.clone())).await
     }
+}
+
+fn create_context(
+    rpc: Rpc,
+    disk: Arc<dyn Disk>,
+    config: CatalogConfig,
+    identity: IdentityFile,
+) -> Result<Arc<Context>, CatalogError> {
+    if let Some(id) = identity.get().cluster_id.filter(|id| !config.admits_cluster(*id)) {
+        return Err(join::reject_request(format!("--cluster-id differs from the data directory's cluster, {id}")));
+    }
+    let context = Arc::new(Context {
+        node_id: identity.get().node_id,
+        boot_id: BootId(rpc.environment().generate_random()),
+        rpc,
+        disk,
+        config,
+        identity,
+        addresses: AddressBook::default(),
+        feed: Arc::default(),
+        tree: tree::Tree::default(),
+        commit_rounds: Default::default(),
+        leader_statuses: Default::default(),
+        voter: raft::VoterSlot::default(),
+        readiness: watch::Sender::new(Err(join::describe_missing_cluster(&[]))),
+        out_of_service_reason: OnceLock::new(),
+        original_absence: SetOnce::new(),
+    });
+    context.addresses.insert(context.get_peer());
+    Ok(context)
 }

@@ -69,8 +69,21 @@ impl IdentityFile {
     /// Reads the file, or creates it with a new node id.
     pub async fn open(environment: Environment, disk: Arc<dyn Disk>) -> Result<Self, CatalogError> {
         let node_id = NodeId(environment.generate_random());
+        Self::open_with(environment, disk, move |disk| read_or_create(disk, node_id)).await
+    }
+
+    /// Reads the file, and leaves it in the version that it has.
+    pub async fn read(environment: Environment, disk: Arc<dyn Disk>) -> Result<Self, CatalogError> {
+        Self::open_with(environment, disk, |disk| decode_identity(&disk.read(PATH)?)).await
+    }
+
+    async fn open_with(
+        environment: Environment,
+        disk: Arc<dyn Disk>,
+        read_identity: impl FnOnce(&dyn Disk) -> Result<Identity, CatalogError> + Send + 'static,
+    ) -> Result<Self, CatalogError> {
         let job_disk = disk.clone();
-        let identity = environment.run_blocking(move || read_or_create(&*job_disk, node_id)).await?;
+        let identity = environment.run_blocking(move || read_identity(&*job_disk)).await?;
         Ok(Self { environment, disk, durable: watch::Sender::new(identity), write_lock: Arc::default() })
     }
 
@@ -105,21 +118,24 @@ impl IdentityFile {
     }
 }
 
+fn decode_identity(bytes: &[u8]) -> Result<Identity, CatalogError> {
+    let identity = match bytes.first() {
+        Some(VERSION..) => Encoding::Tagged.decode(VERSION, bytes),
+        Some(&FIRST_TAGGED_VERSION) => Encoding::Tagged.decode(FIRST_TAGGED_VERSION, bytes),
+        _ => migration::decode_identity(bytes),
+    };
+    identity.map_err(|error| CatalogError::Storage(format!("{PATH}: {error}")))
+}
+
 fn read_or_create(disk: &dyn Disk, node_id: NodeId) -> Result<Identity, CatalogError> {
     match disk.read(PATH) {
         Ok(bytes) => {
             // The previous process may have been killed between the rename of the file and the sync of its directory.
             disk.sync_directory(DIRECTORY)?;
-            let create_error = |error| CatalogError::Storage(format!("{PATH}: {error}"));
-            if bytes.first() >= Some(&VERSION) {
-                return Encoding::Tagged.decode(VERSION, &bytes).map_err(create_error);
+            let identity = decode_identity(&bytes)?;
+            if bytes.first() < Some(&VERSION) {
+                disk.write_atomic(PATH, &identity.encode())?;
             }
-            let identity: Identity = match bytes.first() {
-                Some(&FIRST_TAGGED_VERSION) => Encoding::Tagged.decode(FIRST_TAGGED_VERSION, &bytes),
-                _ => migration::decode_identity(&bytes),
-            }
-            .map_err(create_error)?;
-            disk.write_atomic(PATH, &identity.encode())?;
             Ok(identity)
         }
         Err(error) if error.kind() == io::ErrorKind::NotFound => {

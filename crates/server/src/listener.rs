@@ -123,7 +123,7 @@ pub(crate) async fn accept_connections(
     listener: TcpListener,
     acceptor: Option<TlsAcceptor>,
     router: Router,
-    postgres: Arc<PostgresServer>,
+    postgres: Option<Arc<PostgresServer>>,
 ) {
     let limit = ConnectionLimit::from_descriptor_limit();
     loop {
@@ -161,12 +161,13 @@ async fn negotiate_connection(
     slot: ConnectionSlot,
     acceptor: Option<TlsAcceptor>,
     router: Router,
-    postgres: Arc<PostgresServer>,
+    postgres: Option<Arc<PostgresServer>>,
 ) -> Result<(), ConnectionError> {
     stream.set_nodelay(true)?;
     let mut first_bytes = [0; HTTP2_PREFACE_START.len()];
     slot.run_step(HEADER_TIMEOUT, stream.peek(&mut first_bytes)).await?;
     if first_bytes[0] == userseq_postgres::FIRST_BYTE {
+        let postgres = postgres.ok_or("the node has not started")?;
         // It takes a second descriptor.
         let _second_permit = slot.permit.semaphore().clone().try_acquire_owned()?;
         return Ok(postgres.serve_connection(stream, slot.wait_until_needed()).await?);

@@ -42,14 +42,24 @@ pub(crate) async fn wait_until_restart_is_due(
         let is_lasting_shortage = delay > MAX_SHORT_DELAY && available_bytes < node.get_required_disk_bytes();
         let delay = if is_lasting_shortage { SHORTAGE_DELAY } else { delay };
         let is_due = has_gained_space || start_time.elapsed() >= delay;
-        if is_due && available_bytes >= MIN_AVAILABLE_BYTES && counters.is_idle() {
-            let disk = disk.clone();
-            if tokio::task::spawn_blocking(move || test_write(&*disk)).await.is_ok_and(|outcome| outcome.is_ok()) {
-                return tracing::warn!("the disk accepts writes again, so the node restarts");
-            }
+        if is_due && counters.is_idle() && is_writable(disk).await {
+            return;
         }
         sleep(POLL_INTERVAL).await;
     }
+}
+
+pub(crate) async fn wait_until_writable(disk: &Arc<dyn Disk>) {
+    while !is_writable(disk).await {
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Returns whether `disk` has the space that a node needs to start, and syncs a test file.
+pub(crate) async fn is_writable(disk: &Arc<dyn Disk>) -> bool {
+    let disk = disk.clone();
+    let check_disk = move || disk.available_bytes().unwrap_or(0) >= MIN_AVAILABLE_BYTES && test_write(&*disk).is_ok();
+    tokio::task::spawn_blocking(check_disk).await.unwrap_or(false)
 }
 
 fn test_write(disk: &dyn Disk) -> io::Result<()> {

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpSocket};
-use userseq_catalog::CatalogConfig;
+use userseq_catalog::{Catalog, CatalogConfig};
 use userseq_cluster::Node;
 use userseq_postgres::PostgresServer;
 use userseq_runtime::grpc::GrpcTransport;
@@ -21,13 +21,13 @@ use userseq_sql::{FragmentLoader, SqlService};
 use userseq_storage::{Disk, DiskCounters, LocalDisk};
 
 use crate::NodeConfig;
-use crate::http::{Api, create_router, run_schedules};
+use crate::http::{Api, NodeAccess, create_read_only_router, create_router, run_schedules};
 use crate::hung_disk::wait_until_disk_hangs;
 use crate::listener::accept_connections;
 use crate::memory::start_column_cache;
 use crate::objects::ObjectReader;
 use crate::outputs::OutputWriter;
-use crate::resumption::wait_until_restart_is_due;
+use crate::resumption::{is_writable, wait_until_restart_is_due, wait_until_writable};
 use crate::security::{ClusterSecret, NodeTls, SecurityError};
 use crate::spool::DiskSpool;
 use crate::volatile_disk::open_volatile_disk;
@@ -99,9 +99,16 @@ pub async fn run_node(
 ) -> Result<NodeExit, ServerError> {
     raise_open_file_limit();
     let (server, node, disk, counters) = Server::start_node(config).await?;
+    let wait_for_restart = async {
+        match &node {
+            Some(node) => wait_until_restart_is_due(node, &disk, &counters, restart_delay).await,
+            None => wait_until_writable(&disk).await,
+        }
+        tracing::warn!("the disk accepts writes again, so the node restarts");
+    };
     let exit = tokio::select! {
         () = shutdown => NodeExit::Stopped,
-        () = wait_until_restart_is_due(&node, &disk, &counters, restart_delay) => NodeExit::RestartIsDue,
+        () = wait_for_restart => NodeExit::RestartIsDue,
     };
     let _ = tokio::time::timeout(STOP_TIMEOUT, server.stop()).await;
     Ok(exit)
@@ -127,7 +134,10 @@ impl Server {
         Ok(Self::start_node(config).await?.0)
     }
 
-    async fn start_node(config: NodeConfig) -> Result<(Self, Node, Arc<dyn Disk>, Arc<DiskCounters>), ServerError> {
+    /// Returns no node if a voter cannot start because its disk accepts no writes. It then serves only its Raft log.
+    async fn start_node(
+        config: NodeConfig,
+    ) -> Result<(Self, Option<Node>, Arc<dyn Disk>, Arc<DiskCounters>), ServerError> {
         let secret = config.secret_file.as_deref().map(ClusterSecret::read_file).transpose()?;
         if secret.is_none() {
             require_loopback(&config).await?;
@@ -145,7 +155,7 @@ impl Server {
 
         let server = Self { environment: Environment::from_system(), address };
         let environment = server.environment.clone();
-        let rpc = Rpc::new(environment.clone(), Arc::new(GrpcTransport::new(peer_config)), &server.address);
+        let rpc = Rpc::new(environment.clone(), Arc::new(GrpcTransport::new(peer_config.clone())), &server.address);
         let disk = LocalDisk::open(&config.data_directory)
             .map_err(|source| ServerError::DataDirectory { path: config.data_directory.clone(), source })?;
         let counters = disk.get_counters();
@@ -154,7 +164,32 @@ impl Server {
         let disk: Arc<dyn Disk> =
             Arc::new(if config.memory_limit.is_some() { disk.without_page_cache() } else { disk });
         let node_config = create_node_config(&config);
-        let node = Node::start(node_config.clone(), rpc.clone(), disk.clone()).await?;
+        let node = match Node::start(node_config.clone(), rpc.clone(), disk.clone()).await {
+            Ok(node) => node,
+            Err(error) if is_writable(&disk).await => return Err(error.into()),
+            Err(error) => {
+                let read_only_server =
+                    Self { environment: Environment::from_system(), address: server.address.clone() };
+                server.stop().await;
+                let (server, transport) = (read_only_server, Arc::new(GrpcTransport::new(peer_config)));
+                let rpc = Rpc::new(server.environment.clone(), transport, &server.address);
+                Catalog::start_read_only(rpc.clone(), disk.clone(), node_config.catalog)
+                    .await
+                    .map_err(|_| error.clone())?;
+                tracing::error!(%error, "the node starts once its disk accepts writes, and meanwhile only reports its Raft log");
+                let access = NodeAccess { has_secret: secret.is_some(), advertised_host: host.into() };
+                let reason = "this node starts once its disk accepts writes and has 16 MiB free".to_owned();
+                let router = create_read_only_router(rpc, access, reason);
+                server.environment.spawn(accept_connections(
+                    server.environment.clone(),
+                    listener,
+                    acceptor,
+                    router,
+                    None,
+                ));
+                return Ok((server, None, disk, counters));
+            }
+        };
         let (catalog, task_counters) = (node.catalog().clone(), counters.clone());
         environment.spawn(async move {
             let fault = wait_until_disk_hangs(&task_counters, || catalog.get_state().last_sequence).await;
@@ -177,9 +212,9 @@ impl Server {
         );
         environment.spawn(run_schedules(api.clone()));
         let router = create_router(api, rpc);
-        environment.spawn(accept_connections(environment.clone(), listener, acceptor, router, postgres));
+        environment.spawn(accept_connections(environment.clone(), listener, acceptor, router, Some(postgres)));
         tracing::info!(listen = %listen_address, advertise = server.address, zone = config.zone, "the node started");
-        Ok((server, node, disk, counters))
+        Ok((server, Some(node), disk, counters))
     }
 
     /// The advertised `HOST:PORT`.

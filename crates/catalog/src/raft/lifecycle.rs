@@ -14,12 +14,14 @@ use std::sync::{Arc, OnceLock};
 use openraft::EntryPayload;
 use openraft::impls::leader_id_adv::LeaderId;
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use userseq_runtime::{ClusterId, Environment, NodeId};
 
+use super::exclusion::EXCLUSION_TIMEOUT_FACTOR;
 use super::generations::{Generation, GenerationFile, create_generation, load_generations, preallocate_files};
 use super::log_file::{self, Operation};
 use super::log_store::LogStore;
+use super::log_transfer::{self, fetch_missing_entries};
 use super::machine::StateMachine;
 use super::recovery::{self, VoterStatuses};
 use super::restart_record::{KnownLineages, Lineage, RestartRecord, lock_records};
@@ -53,12 +55,20 @@ pub(crate) struct VoterSlot {
     pub(crate) had_data: OnceLock<bool>,
 }
 
-struct LocalVoter {
+pub(super) struct LocalVoter {
     id: VoterId,
     environment: Environment,
     log: LogStore,
-    wait_reason: Option<String>,
-    running: Option<Arc<RunningVoter>>,
+    pub wait_reason: Option<String>,
+    pub running: Option<Arc<RunningVoter>>,
+    /// See [`super::read_only`].
+    pub is_read_only: bool,
+}
+
+impl LocalVoter {
+    pub fn new(id: VoterId, environment: Environment, log: LogStore) -> Self {
+        Self { id, environment, log, wait_reason: None, running: None, is_read_only: false }
+    }
 }
 
 /// Whether a log may lack something that it once held.
@@ -86,17 +96,30 @@ impl VoterSlot {
         self.current.lock().as_ref().map(|voter| (voter.id, voter.log.clone()))
     }
 
-    /// Stops Raft and waits until it no longer touches the disk.
+    pub(super) fn is_read_only(&self) -> bool {
+        self.current.lock().as_ref().is_some_and(|voter| voter.is_read_only)
+    }
+
+    pub(super) fn insert(&self, voter: LocalVoter) {
+        *self.current.lock() = Some(voter);
+    }
+
+    /// Stops Raft and closes the log.
     pub(super) async fn stop(&self) {
+        self.stop_tasks().await;
+        *self.current.lock() = None;
+    }
+
+    /// Stops Raft and waits until it no longer touches the disk.
+    pub(super) async fn stop_tasks(&self) {
         let environment = self.current.lock().as_ref().map(|voter| voter.environment.clone());
         if let Some(environment) = environment {
             environment.shut_down();
             environment.wait_until_stopped().await;
-            *self.current.lock() = None;
         }
     }
 
-    fn update(&self, change: impl FnOnce(&mut LocalVoter)) {
+    pub(super) fn update(&self, change: impl FnOnce(&mut LocalVoter)) {
         self.current.lock().as_mut().map(change);
     }
 }
@@ -128,6 +151,7 @@ pub(crate) async fn start(context: &Arc<Context>) -> Result<(), CatalogError> {
     }
     network::register_services(context);
     recovery::register_services(context);
+    log_transfer::register_services(context);
     quorum_override::register_services(context);
     let task_context = context.clone();
     context.environment().spawn(async move {
@@ -236,11 +260,10 @@ pub(super) async fn remove_record(context: &Context, id: VoterId) -> io::Result<
     context.environment().run_blocking(move || record.remove()).await
 }
 
-/// Opens the files of voter `id` and runs it in the background.
-pub(super) async fn launch(context: &Arc<Context>, id: VoterId, origin: Origin) -> io::Result<()> {
+/// Reads and checks the files of voter `id`, and returns them with a new environment for its tasks.
+pub(super) async fn open_log(context: &Context, id: VoterId) -> io::Result<(Environment, LogStore, StateMachine)> {
     sole_voter::check_divergence_file(context).await?;
     context.voter.has_record_lock.get_or_init(|| lock_records(context));
-    preallocate_files(context).await;
     let environment = context.environment().create_child();
     let machine = StateMachine::open(environment.clone(), context.disk.clone(), context.feed.clone()).await?;
     let log = LogStore::open(&environment, context.disk.clone()).await?;
@@ -256,13 +279,19 @@ pub(super) async fn launch(context: &Arc<Context>, id: VoterId, origin: Origin) 
     *context.voter.unverified_position.lock() =
         environment.run_blocking(read).await?.filter(|position| Some(*position) >= since);
     log.track_voters(id, machine.get_membership());
+    Ok((environment, log, machine))
+}
+
+/// Opens the files of voter `id` and runs it in the background.
+pub(super) async fn launch(context: &Arc<Context>, id: VoterId, origin: Origin) -> io::Result<()> {
+    let (environment, log, machine) = open_log(context, id).await?;
+    preallocate_files(context).await;
     // A crash may come between the installation of a checkpoint and the purge of the entries that it replaces.
     let outdated_log = machine.get_last_applied().filter(|applied| is_log_outdated(log.get_last_log_id(), *applied));
     if let Some(applied) = outdated_log {
         log.write(vec![Operation::Truncate(0), Operation::Purge(applied)]).await?;
     }
-    let voter = LocalVoter { id, environment: environment.clone(), log: log.clone(), wait_reason: None, running: None };
-    *context.voter.current.lock() = Some(voter);
+    context.voter.insert(LocalVoter::new(id, environment.clone(), log.clone()));
     sole_voter::check_history(context, &context.get_known_voters())?;
     let context = context.clone();
     environment.clone().spawn(async move {
@@ -314,7 +343,9 @@ async fn run_voter(
         if statuses.is_sole_voter(context) {
             sole_voter::save_unverified_position(context, log.get_voters_position()).await?;
         }
-        log.write(statuses.get_highest_vote().map(Operation::SaveVote).into_iter().collect()).await?;
+        let mut operations = fetch_missing_entries(context, &log, &statuses).await;
+        operations.extend(statuses.get_highest_vote().map(Operation::SaveVote));
+        log.write(operations).await?;
         min_log_id = statuses.get_highest_log_id();
     } else {
         environment.spawn(exchange_lineages(context.clone()));
@@ -327,12 +358,19 @@ async fn run_voter(
     environment.spawn(super::redaction::purge_redacted_entries(context.clone(), voter.clone()));
     tokio::select! {
         biased;
-        () = context.voter.generations.wait_until_superseded(id, generation) => Err(io::Error::other(
-            "another process has started with a copy of this data directory; if it still runs, stop one of the two",
-        )),
+        () = context.voter.generations.wait_until_superseded(id, generation) => Err(describe_supersession(context, id)),
         error = leader::lead_when_elected(context, &voter) => Err(error),
         error = log.wait_for_failure() => Err(error),
     }
+}
+
+fn describe_supersession(context: &Context, id: VoterId) -> io::Error {
+    io::Error::other(match context.voter.generations.get(id).as_ref().is_some_and(Generation::is_exclusion) {
+        true => "the other voters have restarted while this one did not answer",
+        false => {
+            "another process has started with a copy of this data directory; if it still runs, stop one of the two"
+        }
+    })
 }
 
 /// Returns a generation for `lineage` that is the highest on every voter, and their statuses from after they saved it.
@@ -402,6 +440,7 @@ async fn collect_statuses(
     id: VoterId,
     is_sufficient: impl Fn(&VoterStatuses) -> bool,
 ) -> VoterStatuses {
+    let exclusion_time = Instant::now() + EXCLUSION_TIMEOUT_FACTOR * context.config.failure_timeout;
     loop {
         let statuses = VoterStatuses::collect(context).await;
         let awaited_addresses =
@@ -414,6 +453,10 @@ async fn collect_statuses(
         context.voter.update(|voter| voter.wait_reason = statuses.describe_wait(context, &awaited_addresses));
         if is_complete {
             return statuses;
+        }
+        if !awaited_addresses.is_empty() && Instant::now() >= exclusion_time {
+            // A failure takes this node out of service.
+            let _ = statuses.exclude_silent_voter(context).await;
         }
         sleep(context.config.heartbeat_interval).await;
     }

@@ -103,6 +103,27 @@ impl LogStore {
         self.state.lock().content.last_purged
     }
 
+    /// Returns whether `log_id` is an entry of this log, or the last purged one.
+    pub fn has_log_id(&self, log_id: LogId) -> bool {
+        let content = &self.state.lock().content;
+        content.entries.get(&log_id.index).map(|entry| entry.log_id).or(content.last_purged) == Some(log_id)
+    }
+
+    /// Returns the last `max_count` entries below `end_index` and the id before them, if the log ends with `last_log_id`.
+    pub fn read_entries_before(
+        &self,
+        last_log_id: LogId,
+        end_index: u64,
+        max_count: usize,
+    ) -> Option<(Option<LogId>, Vec<Entry>)> {
+        let content = &self.state.lock().content;
+        let mut earlier_entries = content.entries.range(..end_index).rev().map(|(_, entry)| entry);
+        let mut entries = Vec::from_iter(earlier_entries.by_ref().take(max_count).cloned());
+        entries.reverse();
+        let previous_id = earlier_entries.next().map(|entry| entry.log_id).or(content.last_purged);
+        (content.get_last_log_id() == Some(last_log_id)).then_some((previous_id, entries))
+    }
+
     /// Returns the last entry that has left the file.
     pub fn get_durably_purged(&self) -> Option<LogId> {
         self.state.lock().durably_purged

@@ -5,14 +5,17 @@
 
 mod checkpoint_file;
 mod elections;
+mod exclusion;
 mod generations;
 mod keys;
 mod lifecycle;
 mod log_file;
 mod log_store;
+mod log_transfer;
 mod machine;
 mod network;
 mod quorum_override;
+mod read_only;
 mod recovery;
 mod redaction;
 mod restart_record;
@@ -32,6 +35,7 @@ use userseq_runtime::{NodeId, Peer};
 
 pub(crate) use lifecycle::{VoterSlot, found_cluster, start};
 pub(crate) use quorum_override::override_quorum;
+pub(crate) use read_only::start_read_only;
 pub(crate) use sole_voter::learn_voters;
 pub(crate) use voter::{NotLeader, RunningVoter};
 

@@ -16,10 +16,12 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use userseq_runtime::Request;
 
+use super::generations::create_generation;
 use super::lifecycle::{Origin, create_sole_membership, launch, remove_record};
 use super::log_file::Operation;
 use super::log_store::LogStore;
 use super::recovery::VoterStatuses;
+use super::restart_record::Lineage;
 use super::{Entry, LogId};
 use crate::context::Context;
 use crate::identity::VoterRole;
@@ -79,10 +81,10 @@ pub(crate) async fn override_quorum(context: Arc<Context>) -> Result<(), Catalog
 
 /// Returns statuses whose logs are all fenced.
 async fn fence_reachable_voters(context: &Context, override_id: u64) -> Result<VoterStatuses, CatalogError> {
-    let first_statuses = VoterStatuses::collect(context).await;
+    let first_statuses = VoterStatuses::collect(context).await.remove_read_only_voters();
     let request = FenceVoter { override_id, voters_position: first_statuses.voters.position };
     try_join_all(first_statuses.iter_log_holders().map(|address| call_voter(context, address, &request))).await?;
-    let statuses = VoterStatuses::collect(context).await;
+    let statuses = VoterStatuses::collect(context).await.remove_read_only_voters();
     // A former voter that the newest membership omits is not asked again.
     let is_fenced = |address: &String| {
         let response = statuses.responses.get(address);
@@ -114,6 +116,8 @@ async fn fence_voter(context: Arc<Context>, request: FenceVoter) -> Result<(), C
     let Some((voter_id, _)) = context.voter.get_log() else { return Ok(()) };
     tracing::warn!(node = %context.get_peer(), "this voter stops for the operator's override");
     context.voter.stop().await;
+    // It prevents the exclusion of the survivor. A voter that cannot save it is out of service, and cannot start either.
+    let _ = create_generation(&context, voter_id, Lineage::FENCED).await;
     // Nor may a restart of the process let the voter resume.
     let result = remove_record(&context, voter_id).and_then(|()| launch(&context, voter_id, Origin::Fenced)).await;
     Ok(result.inspect_err(|error| context.take_out_of_service(&format!("catalog storage failed: {error}")))?)

@@ -2,7 +2,8 @@
 //!
 //! It may have forgotten votes and acknowledgements. Each of them went to a candidate or leader that is itself a
 //! voter, so it asks **every** other voter, adopts the highest vote, and supports no candidate (itself included) whose
-//! log is behind the most advanced one. A dead voter stops being awaited once the leader has replaced it.
+//! log is behind the most advanced one. A dead voter stops being awaited once the leader has replaced it, or after
+//! its [`super::exclusion`].
 //!
 //! An answer counts for the voter whose node id it has. The one exception is a disk that has replaced the voter's at its
 //! address, since the voter's own will never answer. That is then the one lost disk, so no other is an old copy. A
@@ -23,6 +24,7 @@ use userseq_runtime::{NodeId, Peer, Request, RpcError};
 use super::generations::{Generations, save_generations};
 use super::log_store::LogStore;
 use super::machine::StateMachine;
+use super::read_only::make_read_only;
 use super::restart_record::Lineage;
 use super::{LogId, Vote, sole_voter};
 use crate::context::Context;
@@ -61,7 +63,11 @@ pub(super) struct VoterStatus {
     /// The lineage that each voter last named to the responder during its current boot, and the responder's own.
     lineages: BTreeMap<VoterId, Lineage>,
     /// Those that the responder had saved before it read `log`.
-    generations: Generations,
+    pub generations: Generations,
+    /// Whether the responder leads with a quorum, or receives a leader's entries.
+    has_leader: bool,
+    /// Whether the responder cannot save generations; see [`super::read_only`].
+    pub is_read_only: bool,
 }
 
 /// Where a data directory joined or last registered.
@@ -94,8 +100,10 @@ pub(super) fn register_services(context: &Arc<Context>) {
         sole_voter::learn_voters(&context, &voters).await;
         learn_lineage(&context, lineage);
         context.addresses.insert(sender);
-        // The status shows a failure. A quorum override needs it even then.
-        let _ = save_generations(&context, &generations).await;
+        if !context.voter.is_read_only() && save_generations(&context, &generations).await.is_err() {
+            // The status shows whether this has succeeded.
+            let _ = context.environment().spawn(make_read_only(context.clone())).await;
+        }
         get_local_status(&context)
     });
 }
@@ -145,7 +153,7 @@ fn get_local_status(context: &Context) -> VoterStatus {
         Some(_) => RegistrationRecord::OtherAddress,
         None => RegistrationRecord::Unknown { has_data: context.voter.had_data.get() != Some(&false) },
     };
-    let generations = context.voter.generations.get_all();
+    let (generations, is_read_only) = (context.voter.generations.get_all(), context.voter.is_read_only());
     let mut status = VoterStatus {
         responder,
         registration,
@@ -155,6 +163,8 @@ fn get_local_status(context: &Context) -> VoterStatus {
         override_id,
         lineages,
         generations,
+        has_leader: context.voter.get_running().is_ok_and(|voter| voter.is_connected(&context.config)),
+        is_read_only,
     };
     if let Some((voter_id, log)) = context.voter.get_log() {
         if let Some(voters) = log.find_last_voters().filter(|voters| voters.position > status.voters.position) {
@@ -202,10 +212,18 @@ impl VoterStatuses {
             sender: context.get_peer(),
             voters: context.get_known_voters(),
             lineage: status.get_own_lineage(),
-            generations: status.generations.clone(),
+            // A quorum override must not wait until every voter has synced the generation of each fenced one.
+            generations: status
+                .generations
+                .clone()
+                .into_iter()
+                .filter(|(_, it)| it.lineage != Lineage::FENCED)
+                .collect(),
         };
         let mut statuses = Self { voters: status.voters.clone(), responses: BTreeMap::new() };
         statuses.responses.insert(context.rpc.address().to_owned(), Ok(status));
+        let timeout = context.config.failure_timeout;
+        let mut is_last_round = false;
         loop {
             let mut addresses = BTreeSet::new();
             for peer in statuses.iter_missing_peers(context) {
@@ -220,9 +238,11 @@ impl VoterStatuses {
             }
             addresses.retain(|address| !statuses.responses.contains_key(address));
             if addresses.is_empty() {
-                return statuses;
+                // A read-only voter must report after the others have saved the generations.
+                is_last_round = true;
+                addresses.extend(statuses.list_read_only_addresses());
+                addresses.remove(context.rpc.address());
             }
-            let timeout = context.config.failure_timeout;
             let responses =
                 join_all(addresses.iter().map(|address| context.rpc.call_address(address, &request, timeout))).await;
             for status in responses.iter().flatten() {
@@ -232,13 +252,17 @@ impl VoterStatuses {
             statuses.responses.extend(addresses.into_iter().zip(responses));
             let known_voters = statuses.responses.values().flatten().map(|status| &status.voters);
             statuses.voters = known_voters.max_by_key(|voters| voters.position).unwrap_or(&statuses.voters).clone();
+            if is_last_round {
+                return statuses;
+            }
         }
     }
 
     /// Returns the addresses whose answers are still needed. If there are none, the voter may start.
     pub fn list_awaited_addresses(&self, context: &Context) -> Vec<String> {
-        let mut addresses: BTreeSet<String> =
-            self.iter_missing_peers(context).map(|peer| context.addresses.resolve(peer).address).collect();
+        let excluded_peer = self.find_excluded_voter().and_then(|id| Some(&self.voters.nodes.get(&id)?.peer));
+        let awaited_peers = self.iter_missing_peers(context).filter(|peer| Some(*peer) != excluded_peer);
+        let mut addresses = BTreeSet::from_iter(awaited_peers.map(|peer| context.addresses.resolve(peer).address));
         // A sole voter cannot tell its own disk from a copy that predates the growth of the cluster.
         if self.is_sole_voter(context) {
             let removed_addresses = context.voter.removed_addresses.lock();
@@ -277,20 +301,47 @@ impl VoterStatuses {
         })
     }
 
-    /// Returns whether `voter_id`, and other voters who know of no later `lineage` of it, are a majority. In a joint
-    /// membership, a majority of both the old and the new voters also suffices.
+    /// Returns whether `voter_id`, and other voters who know of no later `lineage` of it, are a majority.
     pub fn is_lineage_confirmed(&self, voter_id: VoterId, lineage: Lineage) -> bool {
-        let has_vote = |id: &VoterId| self.voters.nodes.get(id).is_some_and(|voter| !voter.is_learner);
         let statuses = || self.responses.values().flatten().filter(|status| status.lineages.contains_key(&voter_id));
-        let confirming_ids = statuses().filter_map(|status| Some(status.log?.voter_id)).filter(has_vote);
+        let confirming_ids = statuses().filter_map(|status| Some(status.log?.voter_id)).filter(|id| self.has_vote(id));
         let confirming_ids: BTreeSet<VoterId> = confirming_ids.chain([voter_id]).collect();
-        let is_majority = |ids: &BTreeSet<VoterId>| 2 * ids.intersection(&confirming_ids).count() > ids.len();
-        let is_quorum = is_majority(&self.voters.nodes.keys().copied().filter(has_vote).collect())
-            || self.find_joint_sets().is_some_and(|voter_sets| voter_sets.iter().all(is_majority));
-        has_vote(&voter_id)
+        self.has_vote(&voter_id)
             && statuses().all(|status| status.lineages[&voter_id] == lineage)
             && confirming_ids.len() > 1
-            && is_quorum
+            && self.is_majority(&confirming_ids)
+    }
+
+    /// In a joint membership, a majority of both the old and the new voters also suffices.
+    fn is_majority(&self, subset: &BTreeSet<VoterId>) -> bool {
+        let is_majority_of = |ids: &BTreeSet<VoterId>| 2 * ids.intersection(subset).count() > ids.len();
+        is_majority_of(&self.voters.nodes.keys().copied().filter(|id| self.has_vote(id)).collect())
+            || self.find_joint_sets().is_some_and(|voter_sets| voter_sets.iter().all(is_majority_of))
+    }
+
+    fn has_vote(&self, id: &VoterId) -> bool {
+        self.voters.nodes.get(id).is_some_and(|voter| !voter.is_learner)
+    }
+
+    /// Returns the responders that hold the log of a current voter.
+    pub fn iter_voter_statuses(&self) -> impl Iterator<Item = (VoterId, &VoterStatus)> {
+        let log_holders = self.responses.values().flatten().filter_map(|status| Some((status.log?.voter_id, status)));
+        log_holders.filter(|(id, _)| self.has_vote(id))
+    }
+
+    pub fn has_leader(&self) -> bool {
+        self.iter_voter_statuses().any(|(_, status)| status.has_leader)
+    }
+
+    fn list_read_only_addresses(&self) -> Vec<String> {
+        let responses = self.responses.iter().filter(|(_, it)| it.as_ref().is_ok_and(|status| status.is_read_only));
+        responses.map(|(address, _)| address.clone()).collect()
+    }
+
+    /// A quorum override treats them as unreachable, since none of them can continue the log.
+    pub fn remove_read_only_voters(mut self) -> Self {
+        self.responses.retain(|_, response| !response.as_ref().is_ok_and(|status| status.is_read_only));
+        self
     }
 
     pub fn is_sole_voter(&self, context: &Context) -> bool {
@@ -324,8 +375,7 @@ impl VoterStatuses {
 
     /// Returns the last entry of the most advanced log among the current voters.
     pub fn get_highest_log_id(&self) -> Option<LogId> {
-        let has_vote = |log: &LogStatus| self.voters.nodes.get(&log.voter_id).is_some_and(|voter| !voter.is_learner);
-        self.iter_logs().filter(|(_, log)| has_vote(log)).filter_map(|(_, log)| log.last_log_id).max()
+        self.iter_voter_statuses().filter_map(|(_, status)| status.log?.last_log_id).max()
     }
 
     /// Returns the voters that have not answered. For a sole voter those are the learners, which may have been promoted.
@@ -349,9 +399,14 @@ impl VoterStatuses {
 
     /// Returns the old and the new voters, if the membership is joint and a responder's log has it.
     fn find_joint_sets(&self) -> Option<&[BTreeSet<VoterId>; 2]> {
-        let mut statuses =
+        self.find_voter_sets()?.try_into().ok()
+    }
+
+    /// Returns the one or two voter sets of the membership, if a responder's log has it.
+    pub fn find_voter_sets(&self) -> Option<&[BTreeSet<VoterId>]> {
+        let statuses =
             self.responses.values().flatten().filter(|status| status.voters.position == self.voters.position);
-        statuses.find_map(|status| status.voter_sets.as_slice().try_into().ok())
+        statuses.map(|status| status.voter_sets.as_slice()).find(|voter_sets| !voter_sets.is_empty())
     }
 
     /// Returns whether `peer` votes only in an unfinished change, whose membership has it at the address of `predecessor`.
@@ -369,8 +424,14 @@ impl VoterStatuses {
                 && status.is_at_registered_address(context)
                 && (!self.is_established_voter(status.responder.id) || self.is_successor(peer, &status.responder))
         };
-        let mut statuses =
-            self.responses.values().flatten().filter(|status| self.has_saved_generation(context, status));
+        let has_majority_saved = || {
+            let statuses = self.iter_voter_statuses().filter(|(_, status)| self.has_saved_generation(context, status));
+            self.is_majority(&statuses.map(|(id, _)| id).collect())
+        };
+        let is_counted = |status: &&VoterStatus| {
+            self.has_saved_generation(context, status) || (status.is_read_only && has_majority_saved())
+        };
+        let mut statuses = self.responses.values().flatten().filter(is_counted);
         statuses.any(|status| status.responder.id == peer.id || is_replacement(status))
     }
 
@@ -379,6 +440,7 @@ impl VoterStatuses {
         let Ok(VoterStatus { log: Some(own_log), generations, .. }) = &self.responses[context.rpc.address()] else {
             return true;
         };
-        status.log.is_none() || status.generations.get(&own_log.voter_id) >= generations.get(&own_log.voter_id)
+        let sent_generation = generations.get(&own_log.voter_id).filter(|it| it.lineage != Lineage::FENCED);
+        status.log.is_none() || status.generations.get(&own_log.voter_id) >= sent_generation
     }
 }

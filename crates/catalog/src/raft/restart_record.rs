@@ -4,8 +4,8 @@
 //!
 //! Invariants:
 //! - If a record exists, the voter has acknowledged nothing beyond it within the record's [`Lineage`].
-//! - A voter starts a new lineage only after every other voter has heard of it. Those who still know the old one
-//!   therefore confirm that no copy of the disk has run elsewhere since.
+//! - A voter starts a new lineage only after every other voter has heard of it, or must restart. Those who still know the
+//!   old one therefore confirm that no copy of the disk has run elsewhere since.
 //! - Only one process at a time uses the records of a node, so two never have the same lineage.
 
 use std::collections::BTreeMap;
@@ -24,6 +24,14 @@ use crate::context::Context;
 /// Identifies consecutive boots of a voter, each of which found the record of the previous one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Lineage(pub u64);
+
+/// No process has these lineages. They are below the random ones, which thus win among generations of one number.
+impl Lineage {
+    /// The other voters have continued without this one; see [`super::exclusion`].
+    pub const EXCLUDED: Self = Self(0);
+    /// The voter was stopped for a quorum override, and has not learned its outcome.
+    pub const FENCED: Self = Self(1);
+}
 
 /// The lineages that each voter has named during this boot, oldest first.
 #[derive(Default)]

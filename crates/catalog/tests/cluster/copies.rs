@@ -17,15 +17,6 @@ async fn start_cluster(node_count: usize, seed: u64) -> Cluster {
     cluster
 }
 
-fn cut_links(cluster: &Cluster, left_indexes: &[usize], right_indexes: &[usize]) {
-    for left in left_indexes.iter().copied().map(get_address) {
-        for right in right_indexes.iter().copied().map(get_address) {
-            cluster.network.block_link(&left, &right);
-            cluster.network.block_link(&right, &left);
-        }
-    }
-}
-
 /// Starts a node with `disk` on another machine, and returns its index.
 async fn start_copy(cluster: &mut Cluster, disk: MemoryDisk) -> usize {
     let (index, volatile_disk) = (cluster.nodes.len(), cluster.config.volatile_disk.take());
@@ -47,12 +38,12 @@ async fn paused_voter_forms_no_quorum_after_its_copy_has_started() {
         let offsets = if is_original_leader { [1, 0, 2] } else { [0, 1, 2] };
         let [partner, original, follower] = offsets.map(|offset| (cluster.find_leader() + offset) % 3);
         cluster.nodes[original].host.pause();
-        cut_links(&cluster, &[partner], &[follower]);
+        cluster.cut_links(&[partner], &[follower]);
         let disk = cluster.nodes[original].disk.fork();
         let copy = start_copy(&mut cluster, disk).await;
         // By then the copy's call to its original has timed out. It has every status, and is not elected yet.
         sleep(cluster.config.failure_timeout + from_seconds(1) / 10).await;
-        cut_links(&cluster, &[partner, copy], &[follower, original]);
+        cluster.cut_links(&[partner, copy], &[follower, original]);
         assert_eq!(cluster.commit(partner, "left").await, Ok(2));
 
         if is_follower_restarted {
@@ -81,11 +72,11 @@ async fn paused_leader_of_five_voters_forms_no_quorum_after_its_copy_has_started
     assert_eq!(followers.len(), 4);
     let right_indexes = [original, followers[0], followers[1]];
     cluster.nodes[original].host.pause();
-    cut_links(&cluster, &Vec::from_iter((0..15).filter(|index| !right_indexes.contains(index))), &right_indexes);
+    cluster.cut_links(&Vec::from_iter((0..15).filter(|index| !right_indexes.contains(index))), &right_indexes);
     let disk = cluster.nodes[original].disk.fork();
     let copy = start_copy(&mut cluster, disk).await;
     sleep(cluster.config.failure_timeout + from_seconds(1) / 10).await;
-    cut_links(&cluster, &[copy], &right_indexes);
+    cluster.cut_links(&[copy], &right_indexes);
     cluster.nodes[original].host.resume();
     assert!(cluster.commit(followers[0], "right").await.is_err());
     assert_eq!(cluster.commit(followers[2], "left").await, Ok(2));
@@ -155,7 +146,7 @@ async fn original_votes_again_after_a_waiting_copy_has_registered_its_address() 
         let mut cluster = start_cluster(3, seed).await;
         let [leader, original, dead] = [0, 1, 2].map(|offset| (cluster.find_leader() + offset) % 3);
         cluster.kill(dead);
-        cut_links(&cluster, &[original], &[3]);
+        cluster.cut_links(&[original], &[3]);
         let disk = cluster.nodes[original].disk.fork();
         let copy = start_copy(&mut cluster, disk).await;
         sleep(from_seconds(10)).await;

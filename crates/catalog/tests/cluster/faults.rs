@@ -16,6 +16,8 @@ const FAULT_COUNT: usize = 12;
 struct Run {
     cluster: Cluster,
     random: Environment,
+    /// Whether a third of the faults are those of [`Self::restart_beside_silent_node`].
+    has_mass_restarts: bool,
     acknowledged: BTreeMap<String, u64>,
     states: BTreeMap<u64, Arc<CatalogState>>,
 }
@@ -33,6 +35,9 @@ impl Run {
 
     async fn inject_fault(&mut self) {
         let (index, other) = (self.draw_node(), self.draw_node());
+        if self.has_mass_restarts && self.draw(3) == 0 {
+            return self.restart_beside_silent_node(index).await;
+        }
         match self.draw(8) {
             0 => self.cluster.kill(index),
             1 | 2 => self.cluster.restart(index).await,
@@ -42,6 +47,22 @@ impl Run {
             6 => self.cluster.nodes[index].disk.fail_after(self.draw(8) as u64),
             _ => self.end_faults().await,
         }
+    }
+
+    /// Restarts most other nodes, while node `index` is cut off, paused or unable to write.
+    async fn restart_beside_silent_node(&mut self, index: usize) {
+        self.end_faults().await;
+        match self.draw(3) {
+            0 => self.cluster.isolate(index),
+            1 => self.cluster.nodes[index].host.pause(),
+            _ => self.cluster.nodes[index].disk.fail_after(0),
+        }
+        for other in (0..self.cluster.nodes.len()).filter(|other| *other != index) {
+            if self.draw(4) > 0 {
+                self.cluster.restart(other).await;
+            }
+        }
+        sleep(Duration::from_millis(self.draw(15_000) as u64)).await;
     }
 
     async fn end_faults(&mut self) {
@@ -102,8 +123,7 @@ impl Run {
     }
 }
 
-async fn run_seed(seed: u64) {
-    let node_count = [3, 3, 4, 6, 9][seed as usize % 5];
+async fn run_seed(seed: u64, node_count: usize, has_mass_restarts: bool) {
     let config = CatalogConfig {
         five_voter_node_count: 9,
         repair_delay: from_seconds(10),
@@ -112,7 +132,7 @@ async fn run_seed(seed: u64) {
     };
     let cluster = Cluster::start_with(node_count, seed, config).await;
     let random = cluster.network.add_node("random").0.environment().clone();
-    let mut run = Run { cluster, random, acknowledged: BTreeMap::new(), states: BTreeMap::new() };
+    let mut run = Run { cluster, random, has_mass_restarts, acknowledged: BTreeMap::new(), states: BTreeMap::new() };
     for _ in 0..3 {
         run.run_round().await;
     }
@@ -121,6 +141,15 @@ async fn run_seed(seed: u64) {
 
 #[test]
 fn acknowledged_commits_survive_random_faults() {
+    run_seeds(async |seed| run_seed(seed, [3, 3, 4, 6, 9][seed as usize % 5], false).await);
+}
+
+#[test]
+fn acknowledged_commits_survive_restarts_beside_a_silent_voter() {
+    run_seeds(async |seed| run_seed(seed, [3, 9, 9][seed as usize % 3], true).await);
+}
+
+fn run_seeds(run_seed: impl AsyncFn(u64)) {
     let seeds = std::env::var("CATALOG_SEEDS").unwrap_or_else(|_| "0..20".to_owned());
     let (first, end) = seeds.split_once("..").expect("CATALOG_SEEDS must be FIRST..END");
     for seed in first.parse().unwrap()..end.parse().unwrap() {

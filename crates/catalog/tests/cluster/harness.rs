@@ -110,6 +110,15 @@ impl Cluster {
         }
     }
 
+    pub fn cut_links(&self, left_indexes: &[usize], right_indexes: &[usize]) {
+        for left in left_indexes.iter().copied().map(get_address) {
+            for right in right_indexes.iter().copied().map(get_address) {
+                self.network.block_link(&left, &right);
+                self.network.block_link(&right, &left);
+            }
+        }
+    }
+
     pub fn iter_running(&self) -> impl Iterator<Item = &Node> {
         self.nodes.iter().filter(|node| !node.environment.is_shut_down())
     }

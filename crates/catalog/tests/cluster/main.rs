@@ -4,11 +4,13 @@
 mod branches;
 mod commits;
 mod copies;
+mod exclusion;
 mod faults;
 mod format;
 mod harness;
 mod joining;
 mod placement;
+mod read_only;
 mod recovery;
 mod slow_machines;
 mod voters;

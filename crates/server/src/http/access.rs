@@ -42,7 +42,8 @@ pub(super) fn authenticate_client(api: &Api, request: &Request, connection: Conn
     let is_link = route == Some(LINK_ROUTE) && request.method() == Method::GET;
     if !api.authenticator.requires_token() {
         // A link has its own secret, and is meant to be clicked in other pages.
-        let outcome = if is_link { check_host(api, request).map(drop) } else { check_origin(api, request) };
+        let host = &api.advertised_host;
+        let outcome = if is_link { check_host(host, request).map(drop) } else { check_origin(host, request) };
         return outcome.map(|()| Principal::for_address(connection.remote_address.ip()));
     }
     if is_link && connection.protection != Protection::Plain {
@@ -91,15 +92,22 @@ async fn check_override(api: &Api, principal: &Principal) -> Result<()> {
     Err(Error::new(ErrorCode::Forbidden, message))
 }
 
+/// What decides whether a request is from another node.
+#[derive(Clone)]
+pub(crate) struct NodeAccess {
+    pub has_secret: bool,
+    pub advertised_host: Arc<str>,
+}
+
 /// The middleware of node RPC.
 pub(super) async fn authenticate_node(
-    State(api): State<Arc<Api>>,
+    State(access): State<NodeAccess>,
     Extension(connection): Extension<ConnectionInfo>,
     request: Request,
     next: Next,
 ) -> ApiResult<Response> {
-    if !api.authenticator.requires_token() {
-        check_origin(&api, &request)?;
+    if !access.has_secret {
+        check_origin(&access.advertised_host, &request)?;
     } else if connection.protection != Protection::NodeCertificate {
         return Err(Error::new(ErrorCode::Unauthorized, "node RPC requires the cluster secret (--secret-file)").into());
     }
@@ -124,10 +132,10 @@ fn get_header<'a>(request: &'a Request, name: &str) -> Option<&'a str> {
 
 /// Returns the authority of `request`, which must be local. A page that has rebound its own host name to loopback counts
 /// as same-origin, but its `Host` header still has that name.
-fn check_host<'a>(api: &Api, request: &'a Request) -> Result<&'a str> {
+fn check_host<'a>(advertised_host: &str, request: &'a Request) -> Result<&'a str> {
     let authority =
         request.uri().authority().map(Authority::as_str).or(get_header(request, HOST.as_str())).unwrap_or_default();
-    if !authority.parse::<Authority>().is_ok_and(|authority| is_local_host(authority.host(), &api.advertised_host)) {
+    if !authority.parse::<Authority>().is_ok_and(|authority| is_local_host(authority.host(), advertised_host)) {
         let message = format!("host {authority:?} is not a loopback name, and this node has no cluster secret");
         return Err(Error::new(ErrorCode::Forbidden, message));
     }
@@ -135,8 +143,8 @@ fn check_host<'a>(api: &Api, request: &'a Request) -> Result<&'a str> {
 }
 
 /// A browser names the page's origin in `Origin` or `Sec-Fetch-Site`.
-fn check_origin(api: &Api, request: &Request) -> Result<()> {
-    let authority = check_host(api, request)?;
+fn check_origin(advertised_host: &str, request: &Request) -> Result<()> {
+    let authority = check_host(advertised_host, request)?;
     let forbid = |message: String| Err(Error::new(ErrorCode::Forbidden, message));
     match (get_header(request, ORIGIN.as_str()), get_header(request, "sec-fetch-site")) {
         (Some(origin), _) if origin.strip_prefix("http://") != Some(authority) => {

@@ -24,6 +24,7 @@ mod offsets;
 mod openapi;
 mod parse_settings;
 mod queries;
+mod read_only;
 mod reports;
 mod response_length;
 mod revocations;
@@ -51,6 +52,8 @@ use self::metrics::Metrics;
 pub(crate) use self::schedule_runner::run_schedules;
 use crate::objects::ObjectReader;
 use crate::outputs::OutputWriter;
+pub(crate) use access::NodeAccess;
+pub(crate) use read_only::create_read_only_router;
 
 /// One object per GiB of the memory limit is read at a time. Each takes about 300 MB.
 const MEMORY_BYTES_PER_OBJECT: u64 = 1 << 30;
@@ -121,7 +124,8 @@ pub(crate) fn create_router(api: Arc<Api>, rpc: Rpc) -> Router {
     let (health_routes, health_document) = health_routes.split_for_parts();
     let (client_routes, client_document) = create_client_routes().split_for_parts();
     let document = Json(Arc::new(openapi::complete_document(client_document.merge_from(health_document))));
-    let node_routes = grpc::create_router(rpc).route_layer(from_fn_with_state(api.clone(), access::authenticate_node));
+    let (has_secret, advertised_host) = (api.authenticator.requires_token(), api.advertised_host.as_str().into());
+    let node_routes = create_node_routes(rpc, NodeAccess { has_secret, advertised_host });
     client_routes
         .route("/v1/openapi.json", get(|| async { document }))
         .method_not_allowed_fallback(error::reject_method)
@@ -133,6 +137,10 @@ pub(crate) fn create_router(api: Arc<Api>, rpc: Rpc) -> Router {
         )
         .with_state(api)
         .merge(node_routes)
+}
+
+fn create_node_routes(rpc: Rpc, access: NodeAccess) -> Router {
+    grpc::create_router(rpc).route_layer(from_fn_with_state(access, access::authenticate_node))
 }
 
 /// Each handler declares its own method and path, for both the router and the OpenAPI document.
