@@ -403,7 +403,8 @@ def test_keyed_erasure_applies_or_is_refused_after_restore():
         status, first_reply = erase_user(cluster, "ticket-17")
         assert status == 200, first_reply
         run_checked_command(cluster, "dataset", "drop", "ads", "--yes")
-        restore_sequence = run_checked_command(cluster, "restore", "ads", cluster.directory / "backup")["sequence"]
+        arguments = ["restore", "ads", cluster.directory / "backup", "--with-erased-users"]
+        restore_sequence = run_checked_command(cluster, *arguments)["sequence"]
         status, reply = erase_user(cluster, "ticket-17")
         if status == 409:
             return

@@ -253,7 +253,8 @@ class Workload:
         restored.audiences = [(*audience[:2], 0) for audience in dataset.audiences if audience[2] <= snapshot]
         has_tables = dataset.table_sequence and dataset.table_sequence <= snapshot
         restored.files, restored.batches = map(list, inputs)
-        restored.first_sequence = self.record_commit(restored, self.run_command("restore", name, directory))
+        options = [] if self.is_earlier_release else ["--with-erased-users"]
+        restored.first_sequence = self.record_commit(restored, self.run_command("restore", name, directory, *options))
         restored.table_sequence = restored.first_sequence if has_tables else None
         self.counts["restore"] += 1
         return restored

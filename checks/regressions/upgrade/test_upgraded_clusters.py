@@ -649,7 +649,7 @@ def run_scenario(node_count, flush_interval):
         rows |= batches["open"] | batches["rest"] | batches["sealed"] | batches["corrected"]
         check_events(cluster, rows, "after the commits of the loads")
 
-        cluster.run_checked_command("restore", "copy", cluster.directory / "backup")
+        cluster.run_checked_command("restore", "copy", cluster.directory / "backup", "--with-erased-users")
         wait_for_commits(cluster)
         answers = get_answers(cluster, "copy")
         assert answers == backup_answers, f"the restored backup answers {answers}, expected {backup_answers}"

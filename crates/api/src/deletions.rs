@@ -102,6 +102,15 @@ pub struct DeletionList {
     pub deletions: Vec<DeletionSummary>,
 }
 
+/// The last erasure of users under one dataset name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LastErasure {
+    /// The cluster whose commits `sequence` counts.
+    pub cluster_id: String,
+    /// The commit of the erasure, or null if there has been none.
+    pub sequence: Option<u64>,
+}
+
 /// A committed deletion.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DeletionSummary {

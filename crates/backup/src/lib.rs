@@ -7,6 +7,7 @@
 mod chain;
 mod dashboards;
 mod definition;
+mod erasures;
 mod error;
 mod export;
 mod location;

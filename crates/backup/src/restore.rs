@@ -17,6 +17,7 @@ use userseq_model::{
 use crate::chain::EarlierBackups;
 use crate::dashboards::restore_dashboards;
 use crate::definition::{escape_reserved_name, restore_definition};
+use crate::erasures::check_no_later_erasure;
 use crate::restore_parts::PartReader;
 use crate::snapshot::count_events;
 use crate::views::restore_views;
@@ -31,6 +32,8 @@ pub struct RestoreOptions {
     pub on_conflict: ConflictPolicy,
     /// Whether the dataset lacks the key of the backup.
     pub omits_key: bool,
+    /// Whether the restore may bring back users whom the cluster has erased.
+    pub allows_erased_users: bool,
 }
 
 /// The result of a restore.
@@ -81,6 +84,10 @@ pub async fn restore_backup(
         }
     };
     let find_table_sequence = |name: &str| tables.as_ref()?.sequences.get(name).copied();
+    let check_erasures = async || match options.allows_erased_users {
+        true => Ok(()),
+        false => check_no_later_erasure(client, dataset, &manifest.plan).await,
+    };
     let mut stored_reports = Vec::new();
     if !has_events {
         // It never decreases, so periods that the backup lacks would count as complete.
@@ -97,6 +104,7 @@ pub async fn restore_backup(
                 check_table_is_restored(client, dataset, manifest, table, find_table_sequence(&table.name)).await?;
             }
         }
+        check_erasures().await?;
         let mut identity = manifest.plan.dataset.identity.clone();
         if options.omits_key {
             identity.key = DeclaredKey::default();
@@ -150,6 +158,8 @@ pub async fn restore_backup(
     }
     restore_dashboards(client, dataset, manifest).await?.iter().for_each(|warning| warn(warning));
     reader.restore_parts(&loader, &load, None).await?;
+    // The files may have taken hours.
+    check_erasures().await?;
     // Last before the commit, since dropping the dataset of an abandoned restore leaves its views.
     restore_views(client, dataset, manifest).await?.iter().for_each(|warning| warn(warning));
     let options = CommitOptions {

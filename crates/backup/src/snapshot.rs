@@ -44,6 +44,9 @@ pub struct SnapshotPlan {
     pub dataset: Dataset,
     /// The sequence of the snapshot.
     pub snapshot: u64,
+    /// The cluster whose commits `snapshot` counts. `None` in an export, and in a backup of a release before 0.6.0.
+    #[serde(default)]
+    pub cluster_id: Option<String>,
     /// The number of its events.
     pub event_count: u64,
     /// The number of parts.
@@ -128,6 +131,10 @@ impl SnapshotPlan {
             PlanScope::Export(_) => None,
             PlanScope::Backup => Some(client.list_offsets(dataset, Some(snapshot)).await?),
         };
+        let cluster_id = match scope {
+            PlanScope::Export(_) => None,
+            PlanScope::Backup => Some(client.get_last_erasure(dataset).await?.cluster_id),
+        };
         let (views, dashboards) = match scope {
             PlanScope::Export(_) => Default::default(),
             PlanScope::Backup => (client.list_views(dataset).await?, client.list_dashboards(dataset, true).await?),
@@ -154,6 +161,7 @@ impl SnapshotPlan {
         Ok(Self {
             dataset: description,
             snapshot,
+            cluster_id,
             event_count,
             part_count,
             pin_id,

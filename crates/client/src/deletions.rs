@@ -5,7 +5,7 @@ use std::convert::identity;
 use reqwest::Method;
 use userseq_model::DeletionFilter;
 
-use crate::wire::{Dataset, DeletionCommit, DeletionRequest, PurgeStatus, TimeToLive};
+use crate::wire::{Dataset, DeletionCommit, DeletionRequest, LastErasure, PurgeStatus, TimeToLive};
 use crate::{Client, ClientError};
 
 impl Client {
@@ -24,6 +24,11 @@ impl Client {
     pub async fn set_time_to_live(&self, dataset: &str, time_to_live: Option<&str>) -> Result<Dataset, ClientError> {
         let body = TimeToLive { time_to_live: time_to_live.map(str::to_owned) };
         self.fetch_once((Method::PUT, &["datasets", dataset, "time-to-live"]), |request| request.json(&body)).await
+    }
+
+    /// Returns the last erasure of users from any dataset that has had the name `dataset`.
+    pub async fn get_last_erasure(&self, dataset: &str) -> Result<LastErasure, ClientError> {
+        self.fetch((Method::GET, &["datasets", dataset, "last-erasure"]), identity).await
     }
 
     /// Returns whether the bytes of the events that were deleted up to `sequence` have left every disk.

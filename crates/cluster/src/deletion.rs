@@ -14,7 +14,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use userseq_catalog::{
-    Dataset, DatasetId, DeleteEvents, Deletion, DropDataset, IdempotencyKey, RequestedChange, Sequence, SetTimeToLive,
+    CommitDeletion, Dataset, DatasetId, DeleteEvents, Deletion, DropDataset, IdempotencyKey, RequestedChange, Sequence,
+    SetTimeToLive,
 };
 use userseq_model::{DeletionFilter, Error, ErrorCode, Result};
 use userseq_runtime::{Peer, Request};
@@ -92,7 +93,7 @@ impl Node {
             let message = format!("this key was used for an earlier dataset named {dataset_name:?}; use a new key");
             return Err(Error::new(ErrorCode::Conflict, message));
         }
-        Ok(self.catalog().propose(DeleteEvents { dataset_id, filter, key }).await?)
+        Ok(self.catalog().propose(CommitDeletion(DeleteEvents { dataset_id, filter, key })).await?)
     }
 
     /// Commits the removal of a dataset, and returns its sequence.

@@ -12,6 +12,7 @@ mod lifecycle;
 mod log_file;
 mod log_store;
 mod log_transfer;
+mod lost_erasures;
 mod machine;
 mod network;
 mod quorum_override;

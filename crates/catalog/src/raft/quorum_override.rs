@@ -20,6 +20,7 @@ use super::generations::create_generation;
 use super::lifecycle::{Origin, create_sole_membership, launch, remove_record};
 use super::log_file::Operation;
 use super::log_store::LogStore;
+use super::lost_erasures::{self, collect_erasures, repeat_erasures};
 use super::recovery::VoterStatuses;
 use super::restart_record::Lineage;
 use super::{Entry, LogId};
@@ -56,6 +57,7 @@ impl Request for BecomeSoleVoter {
 }
 
 pub(super) fn register_services(context: &Arc<Context>) {
+    lost_erasures::register_services(context);
     context.serve(|context, request: FenceVoter| async move {
         context.run_to_completion(fence_voter(context.clone(), request)).await
     });
@@ -68,6 +70,7 @@ pub(crate) async fn override_quorum(context: Arc<Context>) -> Result<(), Catalog
     if client::read_linearizable(&context).await.is_ok() {
         return Ok(());
     }
+    let erasures = collect_erasures(&context).await?;
     let override_id = context.environment().generate_random();
     let statuses = fence_reachable_voters(&context, override_id).await?;
     let survivor =
@@ -76,7 +79,7 @@ pub(crate) async fn override_quorum(context: Arc<Context>) -> Result<(), Catalog
         survivor.ok_or_else(|| CatalogError::NoQuorum("no reachable node holds a Raft log".to_owned()))?;
     let term = statuses.get_highest_vote().map_or(0, |vote| vote.leader_id.term) + TERM_INCREMENT;
     call_voter(&context, address, &BecomeSoleVoter { override_id, term }).await?;
-    client::read_linearizable(&context).await.map(drop)
+    repeat_erasures(&context, erasures).await
 }
 
 /// Returns statuses whose logs are all fenced.

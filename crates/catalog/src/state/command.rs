@@ -152,6 +152,7 @@ define_commands![
     RenameProperty,
     RemoveDeletedEventTypes,
     KeepStoredEvents,
+    CommitDeletion,
     // Only the Raft logs of earlier releases have these.
     CommitSegmentsV2,
     CommitLoadV2,

@@ -126,11 +126,30 @@ fn get_expiry_interval(time_to_live: Duration) -> Duration {
     (time_to_live / EXPIRIES_PER_TIME_TO_LIVE).min(MAX_EXPIRY_INTERVAL)
 }
 
+/// The state must not name a dropped dataset.
+fn hash_dataset_name(name: &str) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(name.as_bytes())
+}
+
 fn to_micros(duration: Duration) -> i64 {
     i64::try_from(duration.as_micros()).unwrap_or(i64::MAX)
 }
 
 impl CatalogState {
+    /// Returns the last erasure of users from any dataset that has had `dataset_name`.
+    pub fn find_last_erasure(&self, dataset_name: &str) -> Option<Sequence> {
+        self.last_erasures.get(&hash_dataset_name(dataset_name)).copied()
+    }
+
+    /// Returns the sequence and the command of each erasure whose users the state still names.
+    pub(crate) fn list_repeatable_erasures(&self) -> Vec<(Sequence, DeleteEvents)> {
+        let erasures = self.deletions.iter().filter(|(_, deletion)| matches!(deletion.kind, DeletionKind::Erasure(_)));
+        let create_command = |deletion: &Deletion| {
+            Some(DeleteEvents { dataset_id: deletion.dataset_id, filter: deletion.filter.clone()?, key: deletion.key? })
+        };
+        erasures.filter_map(|(sequence, deletion)| Some((*sequence, create_command(deletion)?))).collect()
+    }
+
     fn find_deletion(&self, key: IdempotencyKey) -> Option<Sequence> {
         self.deletions.iter().find(|(_, deletion)| deletion.has_key(key)).map(|(sequence, _)| *sequence)
     }
@@ -253,6 +272,26 @@ impl Proposal for DeleteEvents {
             }
         }
         Ok(state.commit_deletion(dataset, Some(self.filter.clone()), Some(self.key)))
+    }
+}
+
+/// A [`DeleteEvents`] that also records an erasure for [`CatalogState::find_last_erasure`]. The checkpoints of earlier
+/// releases lack those records, so their command must not add any.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct CommitDeletion(pub DeleteEvents);
+
+impl Proposal for CommitDeletion {
+    type Reply = Sequence;
+
+    fn apply(&self, state: &mut CatalogState) -> Result<Sequence, Rejection> {
+        let Self(deletion @ DeleteEvents { dataset_id, filter, .. }) = self;
+        let sequence = deletion.apply(state)?;
+        if let (DeletionFilter::Users(_), Ok(dataset)) = (&**filter, state.get_dataset_by_id(*dataset_id)) {
+            let name_hash = hash_dataset_name(&dataset.name);
+            let last_sequence = state.last_erasures.entry(name_hash).or_insert(sequence);
+            *last_sequence = sequence.max(*last_sequence);
+        }
+        Ok(sequence)
     }
 }
 

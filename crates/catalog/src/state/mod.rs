@@ -169,6 +169,9 @@ pub struct CatalogState {
     pub deletions: OrdMap<Sequence, Deletion>,
     /// The Raft entries up to this index may name erased users or dropped datasets, and the state no longer does.
     pub redacted_index: u64,
+    /// The last erasure of users under each dataset name, by the name's hash. It outlasts the dataset.
+    /// Read it with [`Self::find_last_erasure`].
+    last_erasures: OrdMap<u64, Sequence>,
     /// How far each dataset has consumed its streams. Read them with [`Self::get_offsets`].
     offsets: OrdMap<DatasetId, SourceOffsets>,
     /// `offsets` as of each readable or unpublished epoch after which they changed, by the epoch's sequence.

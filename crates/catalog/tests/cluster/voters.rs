@@ -3,6 +3,7 @@
 use tokio::time::{Instant, sleep};
 use userseq_catalog::*;
 use userseq_disk::{Disk, MemoryDisk};
+use userseq_model::DeletionFilter;
 
 use crate::harness::{Cluster, from_seconds, get_address};
 
@@ -244,6 +245,31 @@ async fn cluster_reopens_at_other_addresses() {
         assert_eq!(cluster.commit(node_count - 1, "b").await, Ok(2));
         assert!(cluster.get_state().voters.iter_peers().all(|peer| cluster.config.join.contains(&peer.address)));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn override_repeats_an_erasure_that_only_a_node_without_a_vote_has_seen() {
+    let mut cluster = Cluster::start(4, 26).await;
+    let (leader, voters) = (cluster.find_leader(), cluster.list_voters());
+    let survivor = voters.iter().copied().find(|index| *index != leader).unwrap();
+    let non_voter = (0..4).find(|index| !voters.contains(index)).unwrap();
+    assert_eq!(cluster.commit(leader, "kept").await, Ok(1));
+    let dataset_id = cluster.get_state().get_dataset("events").unwrap().id;
+    let create_erasure = |user_id: &str| {
+        let filter = DeletionFilter::Users([user_id.to_owned()].into_iter().collect()).into();
+        DeleteEvents { dataset_id, filter, key: IdempotencyKey::hash_legacy(dataset_id, user_id) }
+    };
+    cluster.nodes[survivor].catalog.propose(create_erasure("ana")).await.unwrap();
+    sleep(from_seconds(1) / 10).await;
+    cluster.kill(survivor);
+    cluster.nodes[non_voter].catalog.propose(create_erasure("ben")).await.unwrap();
+    voters.into_iter().for_each(|index| cluster.kill(index));
+    cluster.config.join.clear();
+    cluster.restart(survivor).await;
+    cluster.nodes[survivor].catalog.override_quorum().await.unwrap();
+    let deletions = cluster.nodes[survivor].catalog.get_state().deletions.clone();
+    let count_commits = |user_id| deletions.values().filter(|it| it.has_key(create_erasure(user_id).key)).count();
+    assert_eq!(["ana", "ben"].map(count_commits), [1, 1]);
 }
 
 #[tokio::test(start_paused = true)]

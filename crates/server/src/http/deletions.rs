@@ -3,7 +3,8 @@
 use axum::extract::State;
 use axum::{Extension, Json};
 use userseq_api::{
-    Dataset, DeletionCommit, DeletionList, DeletionRequest, DeletionSummary, PendingNode, PurgeStatus, TimeToLive,
+    Dataset, DeletionCommit, DeletionList, DeletionRequest, DeletionSummary, LastErasure, PendingNode, PurgeStatus,
+    TimeToLive,
 };
 use userseq_catalog::DeletionKind;
 use userseq_cluster::UnpurgedNode;
@@ -50,6 +51,15 @@ pub(super) async fn list_deletions(State(api): ApiState, access: DatasetAccess) 
         DeletionSummary { sequence: sequence.0, user_count, before, from }
     });
     Ok(Json(DeletionList { deletions: summaries.collect() }))
+}
+
+/// Returns the last erasure of users from any dataset that has had this name, even a dropped one.
+#[utoipa::path(get, path = "/v1/datasets/{dataset}/last-erasure", responses((status = OK, body = LastErasure)))]
+pub(super) async fn get_last_erasure(State(api): ApiState, access: DatasetAccess) -> ApiResult<Json<LastErasure>> {
+    let (name, catalog) = (access.authorize(Role::Read)?, api.node.catalog());
+    catalog.check_ready()?;
+    let sequence = catalog.read_linearizable().await?.find_last_erasure(name).map(|sequence| sequence.0);
+    Ok(Json(LastErasure { cluster_id: catalog.cluster_id().map(|id| id.to_string()).unwrap_or_default(), sequence }))
 }
 
 /// Removes a dataset with all its events, in one commit.

@@ -173,6 +173,7 @@ fn create_client_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(identity::record_part_history))
         .routes(routes!(deletions::delete_events))
         .routes(routes!(deletions::list_deletions))
+        .routes(routes!(deletions::get_last_erasure))
         .routes(routes!(deletions::drop_dataset))
         .routes(routes!(deletions::set_time_to_live))
         .routes(routes!(deletions::get_purge_status))

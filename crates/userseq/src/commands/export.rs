@@ -140,6 +140,9 @@ pub struct RestoreArguments {
     /// Do not declare the key of the backup, under which some of its events would be one
     #[arg(long)]
     without_key: bool,
+    /// Restore even if this cluster has erased users since the backup, which brings them back
+    #[arg(long)]
+    with_erased_users: bool,
     /// What to do if two events of the backup would be one: commit nothing, or drop the second
     #[arg(long, value_name = "fail|keep-first", default_value = "fail")]
     on_conflict: ConflictPolicy,
@@ -158,7 +161,12 @@ impl RestoreArguments {
             "this restores any user who was erased after snapshot {snapshot} of the backup; repeat those erasures"
         ));
         let report_progress = create_reporter(start_bar("Restoring", 1));
-        let options = RestoreOptions { concurrency, on_conflict: self.on_conflict, omits_key: self.without_key };
+        let options = RestoreOptions {
+            concurrency,
+            on_conflict: self.on_conflict,
+            omits_key: self.without_key,
+            allows_erased_users: self.with_erased_users,
+        };
         let RestoreOutcome { commit, is_repeat } =
             restore_backup(&client, &self.dataset, (&location, &manifest), options, (&report_progress, print_warning))
                 .await?;

@@ -87,7 +87,7 @@ fn killed_backup_resumes_at_its_snapshot() {
     shell.run("dataset compact ads");
     assert_eq!(shell.run_json("backup ads backup")["event_count"], 20_002);
     assert_eq!(get_modification_time(), modification_time);
-    shell.run("restore copy backup");
+    shell.run("restore copy backup --with-erased-users");
     assert_eq!((shell.count_events("ads"), shell.count_events("copy")), (20_000, 20_002));
 }
 

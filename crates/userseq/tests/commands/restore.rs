@@ -42,7 +42,7 @@ fn an_erasure_needs_a_new_key_after_a_restore() {
     let erase_user = |header| post_request(&shell, "ads/deletions", header, r#"{"user_ids": ["ana"]}"#);
     assert_eq!(erase_user("Idempotency-Key: first"), erase_user("Idempotency-Key: first"));
     shell.run("dataset drop ads --yes");
-    shell.run("restore ads backup");
+    shell.run("restore ads backup --with-erased-users");
     assert_eq!(erase_user("Idempotency-Key: first")["error"]["code"], "conflict");
     assert_eq!(count_events_after(&shell, "ads", &erase_user("Idempotency-Key: second")), 1);
 }
