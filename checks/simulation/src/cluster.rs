@@ -4,12 +4,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use userseq_catalog::CatalogState;
 use userseq_cluster::{Node, NodeConfig};
 use userseq_model::{Error, ErrorCode, Principal, Result, Timestamp};
 use userseq_runtime::NodeId;
-use userseq_service::{QueryService, Services, WriteService};
+use userseq_service::{QueryService, Services, SpoolFile, UploadSpool, WriteService};
 use userseq_storage::MemoryDisk;
 
 use crate::host::{Clock, HostFaults, SimulatedHost};
@@ -281,7 +282,8 @@ impl Cluster {
         let (node_slot, environment, disk) = (node.clone(), host.environment.clone(), Arc::new(YieldingDisk(disk)));
         let start = async move {
             let node = Node::start(config.clone(), rpc, disk.clone()).await?;
-            let Services { queries, writes, .. } = Services::start(&environment, &node, &config, disk, None).await;
+            let Services { queries, writes, .. } =
+                Services::start(&environment, &node, &config, disk, Arc::new(FullSpool), None).await;
             Ok::<_, Error>(Endpoint { node, queries, writes, principal: Principal::for_loopback() })
         };
         host.environment.spawn(async move {
@@ -296,6 +298,15 @@ impl Cluster {
             is_decommissioned: false,
             restart_counts: RestartCounts::default(),
         }
+    }
+}
+
+/// Simulated clients send each body at once, so none moves to disk.
+struct FullSpool;
+
+impl UploadSpool for FullSpool {
+    fn create_file(&self, _: u64) -> BoxFuture<'_, Option<SpoolFile>> {
+        Box::pin(async { None })
     }
 }
 
