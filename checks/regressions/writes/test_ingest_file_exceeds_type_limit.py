@@ -6,10 +6,9 @@ from support.harness import Cluster
 from support.kafka_broker import count_events
 
 ROW_COUNT, TYPE_COUNT = 600_000, 20_000
-OPEN_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="the validation does not count event types")
 
 
-@pytest.mark.parametrize("command", [pytest.param("ingest", marks=OPEN_BUG), "load"])
+@pytest.mark.parametrize("command", ["ingest", "load"])
 def test_file_with_too_many_types_commits_nothing(command):
     """The trigger is `ingest` of a file whose rows have ids, and whose last rows have the new types."""
     types = ["view"] * (ROW_COUNT - TYPE_COUNT) + [f"type_{index}" for index in range(TYPE_COUNT)]
