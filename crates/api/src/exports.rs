@@ -7,6 +7,9 @@ use serde_json::json;
 use userseq_model::{EventSelection, Tile, TileChecksums, format_bounds};
 use utoipa::ToSchema;
 
+/// Percent-encoding triples these bytes at most, and common proxies accept URLs of 8 KiB.
+const MAX_URL_FILTER_BYTES: usize = 2048;
+
 /// The tiles of one part of a snapshot.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct TileList {
@@ -16,11 +19,25 @@ pub struct TileList {
 }
 
 /// Restricts an export to some tiles.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
+#[derive(Clone, Debug)]
 pub struct TileSelection {
     /// Keys of [`TileList::tiles`].
     pub tiles: BTreeSet<Tile>,
+}
+
+/// The restrictions of an export that may be too long for its URL.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ExportBody {
+    /// Only these tiles of the `part`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tiles: Option<BTreeSet<Tile>>,
+    /// In place of the parameter `events`, with the same text.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub events: Option<String>,
+    /// In place of the parameter `columns`, with the same text.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub columns: Option<String>,
 }
 
 /// The events and the columns of an export. The default is all of them.
@@ -46,6 +63,17 @@ impl ExportFilter {
     /// Selects everything, with the column `_generated_id`.
     pub fn with_generated_ids() -> Self {
         Self { generated_ids: Some(true), ..Self::default() }
+    }
+
+    /// Returns the parameters of the URL, and the body if the request needs one, for this filter and `tiles`.
+    pub fn split_request(&self, tiles: Option<&TileSelection>) -> (Self, Option<ExportBody>) {
+        let mut parameters = self.clone();
+        let mut body = tiles.map(|selection| ExportBody { tiles: Some(selection.tiles.clone()), ..Default::default() });
+        if self.events.iter().chain(&self.columns).map(String::len).sum::<usize>() > MAX_URL_FILTER_BYTES {
+            let body = body.get_or_insert_default();
+            (body.events, body.columns) = (parameters.events.take(), parameters.columns.take());
+        }
+        (parameters, body)
     }
 
     /// Returns the query that counts the selected events of `snapshot`, or else of the newest one.

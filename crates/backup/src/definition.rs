@@ -31,17 +31,18 @@ pub(crate) async fn restore_definition(
             target.identity.key.get_names()
         )));
     }
-    for definition in split_definition(DatasetDefinition::from_schema(schema)) {
+    let mut definition = DatasetDefinition::from_schema(schema);
+    let aliases = std::mem::take(&mut definition.parsing.aliases);
+    for definition in split_definition(definition) {
         client.put_dataset(dataset, &definition).await?;
     }
     let identity = IdentityChange { append: Some(identity.append), ..identity.into() };
     let target = client.put_dataset(dataset, &DatasetDefinition { identity, ..Default::default() }).await?;
-    let target = restore_renames(client, target, schema).await?;
-    // A rename adds an alias, which may have been removed since.
-    for Rename { name, .. } in &schema.renames {
-        if target.parsing.aliases.contains_key(name) && !schema.parsing.aliases.contains_key(name) {
-            client.patch_parse_settings(dataset, &serde_json::json!({"aliases": {name: null}}), true).await?;
-        }
+    restore_renames(client, target, schema).await?;
+    // After the renames, each of which needs room for one more alias.
+    for aliases in split_map(aliases, MAX_REQUEST_ENTRY_COUNT) {
+        let parsing = ParseSettings { aliases, ..ParseSettings::default() };
+        client.put_dataset(dataset, &DatasetDefinition { parsing, ..Default::default() }).await?;
     }
     Ok(())
 }
@@ -68,7 +69,7 @@ fn split_definition(DatasetDefinition { properties, mut parsing, .. }: DatasetDe
             pieces.extend(maps.map(|$field| ParseSettings { $field, ..ParseSettings::default() }));
         )*};
     }
-    split_fields!(float_labels, id_spelling, date_labels, zero_padding, aliases);
+    split_fields!(float_labels, id_spelling, date_labels, zero_padding);
     pieces.push(parsing);
     split_map(properties, MAX_REQUEST_ENTRY_COUNT)
         .map(|properties| DatasetDefinition { properties, ..Default::default() })
@@ -77,17 +78,24 @@ fn split_definition(DatasetDefinition { properties, mut parsing, .. }: DatasetDe
 }
 
 /// Repeats the renames of `schema` that `target` lacks. The views of the backup have the last names.
-async fn restore_renames(client: &Client, mut target: Dataset, schema: &Schema) -> Result<Dataset> {
-    let Some(renames) = schema.renames.strip_prefix(&target.renames[..]) else {
+async fn restore_renames(client: &Client, mut target: Dataset, schema: &Schema) -> Result<()> {
+    if !schema.renames.starts_with(&target.renames) {
         return Err(BackupError::Refused(format!(
             "dataset {:?} has renames that the backup lacks; drop the dataset, or restore into a new one",
             target.name
         )));
-    };
-    for Rename { stored_name, name } in renames {
-        let from = target.to_schema().get_current_name(stored_name).to_owned();
-        let request = RenameRequest { from, to: name.clone(), ignore_views: true };
-        target = client.rename_property(&target.name, &request).await?;
     }
-    Ok(target)
+    let restored_count = target.renames.len();
+    for (index, Rename { stored_name, name }) in schema.renames.iter().enumerate() {
+        if index >= restored_count {
+            let from = target.to_schema().get_current_name(stored_name).to_owned();
+            let request = RenameRequest { from, to: name.clone(), ignore_views: true };
+            target = client.rename_property(&target.name, &request).await?;
+        }
+        // A rename adds an alias, which may have been removed since.
+        if !schema.parsing.aliases.contains_key(name) && target.parsing.aliases.remove(name).is_some() {
+            client.patch_parse_settings(&target.name, &serde_json::json!({"aliases": {name: null}}), true).await?;
+        }
+    }
+    Ok(())
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use tokio::task::JoinSet;
 use userseq_client::wire::{
     CommitOptions, ExportFilter, Load, LoadCommit, LoadRequest, OffsetsBySource, Report, ReportDefinition, TableList,
     TableSummary, redact_user_id,
@@ -19,7 +20,7 @@ use crate::dashboards::restore_dashboards;
 use crate::definition::{escape_reserved_name, restore_definition};
 use crate::erasures::check_no_later_erasure;
 use crate::restore_parts::PartReader;
-use crate::snapshot::count_events;
+use crate::snapshot::{RENEWAL_INTERVAL, count_events};
 use crate::views::restore_views;
 use crate::{BackupError, Location, Manifest, ReportProgress, Result};
 
@@ -115,7 +116,8 @@ pub async fn restore_backup(
             restore_offsets(client, dataset, offsets).await?;
         }
     }
-    let load = client.begin_load(dataset, Some(&format!("{RESTORE_KEY_PREFIX}{}", manifest.plan.pin_id))).await?;
+    let load_key = format!("{RESTORE_KEY_PREFIX}{}", manifest.plan.pin_id);
+    let load = client.begin_load(dataset, Some(&load_key)).await?;
     let loader = Loader { client, dataset, load_id: load.load_id };
     match load.committed {
         Some(commit) if has_events || commit.event_count == 0 => return Ok(RestoreOutcome { commit, is_repeat: true }),
@@ -131,6 +133,9 @@ pub async fn restore_backup(
         }
         None => {}
     }
+    // Dropping the set aborts its task.
+    let mut renewal = JoinSet::new();
+    renewal.spawn(keep_load_open(client.clone(), dataset.to_owned(), load_key));
     for table in iter_restored_tables(manifest) {
         let load = begin_table_load(client, dataset, manifest, table).await?;
         if let Some(LoadCommit { sequence, .. }) = load.committed {
@@ -169,6 +174,15 @@ pub async fn restore_backup(
         allows_reread: false,
     };
     Ok(RestoreOutcome { commit: client.commit_load(dataset, load.load_id, options).await?, is_repeat: false })
+}
+
+/// Restarts the inactivity timeout of the load of events, which gets no slice while tables, reports or views are restored.
+async fn keep_load_open(client: Client, dataset: String, load_key: String) {
+    loop {
+        tokio::time::sleep(RENEWAL_INTERVAL).await;
+        // If the load is gone, its next slice or its commit reports that.
+        let _ = client.resume_load(&dataset, &load_key).await;
+    }
 }
 
 /// Begins the load of `table` of the backup, or returns the one that an earlier run began.

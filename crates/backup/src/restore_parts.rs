@@ -1,11 +1,15 @@
 //! Reads the files of a backup, and stages their rows as the parts of a load.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use userseq_client::wire::Load;
 use userseq_formats::{Format, Input, ReadOptions, select_rows};
 use userseq_loader::{LoadError, Loader, StagedPart, group_into_slices};
-use userseq_model::{EventBatch, RESERVED_COLUMNS, Rename, Schema, Table, Tile, TileChecksums, WriteHistory};
+use userseq_model::{
+    EventBatch, MAX_LOAD_PART_COUNT, RESERVED_COLUMNS, Rename, Schema, Table, Tile, TileChecksums, WriteHistory,
+};
 
 use crate::chain::{EarlierBackups, IndexedFile, PartIndex};
 use crate::manifest::verify_sha256;
@@ -43,14 +47,18 @@ impl PartReader<'_> {
             let files = files.iter().filter(|file| file.table.as_ref() == table.map(|table| &table.name));
             Vec::from_iter(files.map(|file| (file.part, Some(file.clone()))))
         };
-        let (part_count, mut finished_count) = (parts.len() as u64, load.finished_parts.len() as u64);
-        let missing_parts = parts.into_iter().filter(|(part, _)| load.finished_parts.binary_search(part).is_err());
-        let restore_part = async |(part, file)| {
-            let sources = match file {
-                Some(file) => vec![(self.location, file, None)],
-                None => self.list_sources(part).await?,
-            };
-            self.restore_part(loader, table, part, sources).await
+        let load_parts = group_parts(parts);
+        let (part_count, mut finished_count) = (load_parts.len() as u64, load.finished_parts.len() as u64);
+        let missing_parts = load_parts.into_iter().filter(|(part, _)| load.finished_parts.binary_search(part).is_err());
+        let restore_part = async |(load_part, parts): (u32, Vec<(u32, Option<PartFile>)>)| {
+            let mut sources = Vec::new();
+            for (part, file) in parts {
+                match file {
+                    Some(file) => sources.push((self.location, file, None)),
+                    None => sources.extend(self.list_sources(part).await?),
+                }
+            }
+            self.restore_part(loader, table, load_part, sources).await
         };
         let mut uploads = stream::iter(missing_parts).map(restore_part).buffer_unordered(self.concurrency);
         while uploads.try_next().await?.is_some() {
@@ -115,6 +123,16 @@ impl PartReader<'_> {
     }
 }
 
+/// Returns each part of the load with its `parts` of the backup. It has several only if a load cannot have that many.
+fn group_parts<T>(parts: Vec<(u32, T)>) -> BTreeMap<u32, Vec<(u32, T)>> {
+    let (group_size, mut groups) = (parts.len().div_ceil(MAX_LOAD_PART_COUNT) as u32, BTreeMap::<_, Vec<_>>::new());
+    for (part, content) in parts {
+        // Most groups have one part.
+        groups.entry(part / group_size).or_insert_with(|| Vec::with_capacity(1)).push((part, content));
+    }
+    groups
+}
+
 /// Verifies a file, and returns its current rows, whose decoding blocks.
 async fn open_file(
     (location, file, tiles): Source<'_>,
@@ -161,6 +179,16 @@ mod tests {
     use userseq_model::{Event, EventBatch, OwnedId, PropertyType};
 
     use super::*;
+
+    #[test]
+    fn any_number_of_parts_fits_into_a_load() {
+        let limit = MAX_LOAD_PART_COUNT as u32;
+        for (part_count, expected_group_count) in [(0, 0), (3, 3), (limit, limit), (limit + 1, limit / 2 + 1)] {
+            let groups = group_parts(Vec::from_iter((0..part_count).map(|part| (part, ()))));
+            assert!(groups.keys().copied().eq(0..expected_group_count), "{part_count} parts");
+            assert!(groups.values().flatten().map(|(part, ())| *part).eq(0..part_count), "{part_count} parts");
+        }
+    }
 
     #[test]
     fn a_later_column_does_not_drop_those_with_similar_names() {

@@ -50,6 +50,12 @@ pub async fn save_backup(
             "{location} holds an unfinished backup that continues {name:?}; pass that as --previous, or choose an empty location"
         )));
     }
+    // The token must not learn whether there is such a view.
+    if client.has_dataset_restriction() {
+        warn(
+            "the token is limited by --dataset, so the backup lacks any view that also reads a dataset outside its list",
+        );
+    }
     let (pin_duration, concurrency) = (BACKUP_PIN_DURATION, options.concurrency);
     let downloader = Downloader { client, plan: &plan, table: None, pin_duration, concurrency, report_progress };
     let earlier_names =

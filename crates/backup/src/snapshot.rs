@@ -16,7 +16,7 @@ use userseq_model::{QueryResponse, QueryResult, Timestamp, WriteHistory};
 
 use crate::{BackupError, PreviousBackup, ReportProgress, Result};
 
-const RENEWAL_INTERVAL: Duration = Duration::from_secs(20);
+pub(crate) const RENEWAL_INTERVAL: Duration = Duration::from_secs(20);
 
 /// Which snapshot to read, and how.
 #[derive(Clone, Copy, Debug)]
@@ -139,22 +139,23 @@ impl SnapshotPlan {
             PlanScope::Export(_) => Default::default(),
             PlanScope::Backup => (client.list_views(dataset).await?, client.list_dashboards(dataset, true).await?),
         };
-        // The tables are listed before the count, during which the snapshot may expire.
-        let (filter, tables, reports, write_history) = match scope {
-            PlanScope::Export(filter) => (filter, Vec::new(), Vec::new(), WriteHistory::default()),
-            PlanScope::Backup => {
-                let tables = client.list_tables(dataset, Some(snapshot)).await?.tables;
-                (
-                    ExportFilter::with_generated_ids(),
-                    tables,
-                    client.list_reports(dataset, true).await?,
-                    client.get_write_history(dataset).await?,
-                )
-            }
+        let has_tables = matches!(scope, PlanScope::Backup);
+        let (filter, reports, write_history) = match scope {
+            PlanScope::Export(filter) => (filter, Vec::new(), WriteHistory::default()),
+            PlanScope::Backup => (
+                ExportFilter::with_generated_ids(),
+                client.list_reports(dataset, true).await?,
+                client.get_write_history(dataset).await?,
+            ),
         };
+        let list_tables = async || match has_tables {
+            true => Ok(client.list_tables(dataset, Some(snapshot)).await?.tables),
+            false => Ok(Vec::new()),
+        };
+        // Both must begin before the snapshot expires, and either may last longer, for which the pin suffices.
+        let (tables, (event_count, QueryResponse { complete_until, .. })) =
+            tokio::try_join!(list_tables(), count_events(client, dataset, &filter, Some(snapshot)))?;
         let plan_table = |table: TableSummary| TablePlan { part_count: options.count_parts(table.row_count), table };
-        let (event_count, QueryResponse { complete_until, .. }) =
-            count_events(client, dataset, &filter, Some(snapshot)).await?;
         let part_count = options.count_parts(event_count);
         // Read after the snapshot, so that the schema has every property of its events.
         let description = client.get_dataset(dataset).await?;

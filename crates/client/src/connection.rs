@@ -134,10 +134,13 @@ impl Connection {
         self.urls[self.preferred_index.load(Ordering::Relaxed)].origin().ascii_serialization()
     }
 
-    /// Returns the row filter that the token claims. Only a node can verify it.
+    /// Returns the principal that the token claims. Only a node can verify it.
+    pub fn parse_principal(&self) -> Option<Principal> {
+        serde_json::from_slice(&self.token.as_ref()?.claims).ok()
+    }
+
     pub fn get_row_filter(&self) -> RowFilter {
-        let principal = self.token.as_ref().and_then(|token| serde_json::from_slice::<Principal>(&token.claims).ok());
-        principal.map(|principal| principal.row_filter).unwrap_or_default()
+        self.parse_principal().map(|principal| principal.row_filter).unwrap_or_default()
     }
 
     pub fn get_url_count(&self) -> usize {

@@ -39,6 +39,11 @@ impl Client {
         self.connection.get_row_filter()
     }
 
+    /// Returns whether the token is limited to some datasets, and so does not see the views that also read others.
+    pub fn has_dataset_restriction(&self) -> bool {
+        self.connection.parse_principal().is_some_and(|principal| !principal.datasets.is_empty())
+    }
+
     /// Starts to download `snapshot`, or the newest one, as a Parquet file.
     pub async fn export(&self, dataset: &str, snapshot: Option<u64>) -> Result<Export, ClientError> {
         self.export_with_filter(dataset, snapshot, &ExportFilter::default()).await
@@ -51,8 +56,12 @@ impl Client {
         snapshot: Option<u64>,
         filter: &ExportFilter,
     ) -> Result<Export, ClientError> {
-        let customize = |request: RequestBuilder| request.query(&[("snapshot", snapshot)]).query(filter);
-        self.start_download((Method::GET, &["datasets", dataset, "export"]), customize).await
+        let (filter, body) = filter.split_request(None);
+        let method = if body.is_some() { Method::POST } else { Method::GET };
+        let customize = |request: RequestBuilder| {
+            body.iter().fold(request.query(&[("snapshot", snapshot)]).query(&filter), RequestBuilder::json)
+        };
+        self.start_download((method, &["datasets", dataset, "export"]), customize).await
     }
 
     pub(crate) async fn start_download(
@@ -88,10 +97,11 @@ impl Client {
             ("rename_count", rename_count as u64),
         ];
         let connection = self.connection.prefer_url(part as usize);
-        let method = if tiles.is_some() { Method::POST } else { Method::GET };
+        let (filter, body) = filter.split_request(tiles);
+        let method = if body.is_some() { Method::POST } else { Method::GET };
         connection
             .send((method, &["datasets", &dataset.name, "export"]), |request| {
-                tiles.into_iter().fold(request.query(&parameters).query(filter), RequestBuilder::json)
+                body.iter().fold(request.query(&parameters).query(&filter), RequestBuilder::json)
             })
             .await
     }

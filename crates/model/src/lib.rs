@@ -117,5 +117,8 @@ pub use write_history::{
 
 /// Starts the idempotency key of a load that restores a backup. Such a load has a higher limit on event types.
 pub const RESTORE_KEY_PREFIX: &str = "restore-";
+
+/// The most parts of one load. Every node holds the parts of all loads in memory.
+pub const MAX_LOAD_PART_COUNT: usize = 1_000_000;
 /// Starts an idempotency key that a client draws only for its retries. It does not distinguish a batch from an equal one.
 pub const RETRY_KEY_PREFIX: &str = "retry-";

@@ -44,7 +44,12 @@ impl Upload {
 
     /// Reads a JSON body as text, without a byte-order mark.
     pub async fn read_text(self) -> Result<String> {
-        let (mut reader, mut bytes) = (ChunkReader::new(self, MAX_JSON_BODY_BYTES)?, Vec::new());
+        self.read_limited_text(MAX_JSON_BODY_BYTES).await
+    }
+
+    /// Like [`Self::read_text`], for a body of up to `max_bytes`.
+    pub async fn read_limited_text(self, max_bytes: usize) -> Result<String> {
+        let (mut reader, mut bytes) = (ChunkReader::new(self, max_bytes)?, Vec::new());
         while let Some(chunk) = reader.read_chunk().await? {
             bytes.extend_from_slice(&chunk);
         }

@@ -59,6 +59,20 @@ def convert_to_builtin(value: Any) -> Any:
     return None if is_nan or type(value).__name__ in ("NaTType", "NAType") else value
 
 
+def split_items(items: list[Any], max_count: int, max_bytes: int) -> list[list[Any]]:
+    """Return `items` as at least one batch, each with up to `max_count` items and `max_bytes` of JSON, or one item."""
+    batches: list[list[Any]] = [[]]
+    byte_count = 0
+    for item in items:
+        item_bytes = len(encode_json(item)) + len(", ")
+        if batches[-1] and (len(batches[-1]) == max_count or byte_count + item_bytes > max_bytes):
+            batches.append([])
+            byte_count = 0
+        batches[-1].append(item)
+        byte_count += item_bytes
+    return batches
+
+
 def list_items(values: Iterable[Any]) -> list[Any]:
     """Return the items of a collection, or of the only column of a data frame."""
     if isinstance(values, Mapping):

@@ -20,7 +20,7 @@ import pyarrow as pa
 from userseq import _frames
 from userseq._fingerprints import fingerprint_load, fingerprint_values
 from userseq._frames import DataFrame
-from userseq._json import convert_to_fields, encode_json, list_items
+from userseq._json import convert_to_fields, encode_json, list_items, split_items
 from userseq._transport import Transport
 from userseq.datasets import Commit, Dashboard, Dataset, ParseOptions, PropertyType, Report, Schedule, Table, Timetable
 from userseq.errors import RequestError, UnavailableError, UserseqError
@@ -35,6 +35,10 @@ RETRY_KEY_PREFIX = "retry-"
 LOAD_COMMIT_TIMEOUT_SECONDS = 3600.0
 # The replicas get this long to find the events of a deletion before it commits.
 DELETION_TIMEOUT_SECONDS = 120.0
+MAX_ERASED_USER_COUNT = 10_000
+MAX_ERASED_USER_ID_BYTES = 1_000_000
+# Common proxies accept URLs of 8 KiB.
+MAX_QUERY_STRING_LENGTH = 6144
 DEFAULT_QUERY_TIMEOUT_SECONDS = 60.0
 UNIT_SECONDS = {"us": 1e-6, "ms": 1e-3, "s": 1, "m": 60, "h": 3600, "d": 86400}
 
@@ -388,7 +392,10 @@ class Client:
             "columns": None if columns is None else ",".join(columns),
             "generated_ids": generated_ids,
         }
-        return self._download_table(_get_path(dataset, "export") + _format_query_string(parameters))
+        body = None
+        if len(_format_query_string(parameters)) > MAX_QUERY_STRING_LENGTH:
+            body = encode_json({name: parameters.pop(name) for name in ["events", "columns"]}).encode()
+        return self._download_table(_get_path(dataset, "export") + _format_query_string(parameters), body)
 
     def create_producer(
         self,
@@ -409,10 +416,14 @@ class Client:
         )
 
     def erase_users(self, dataset: str, user_ids: Iterable[str | int]) -> int:
-        """Delete the events of up to 10,000 users in one commit, and return its sequence. Later events are kept."""
+        """Delete the events of the users, and return the sequence of the last commit. Later events are kept.
+
+        One commit has up to 10,000 ids, with 1 MB of JSON.
+        """
         if isinstance(user_ids, str | bytes):
             raise TypeError(f"user_ids must be a collection of ids, not {type(user_ids).__name__}")
-        return self._delete_events(dataset, {"user_ids": list_items(user_ids)})
+        batches = split_items(list_items(user_ids), MAX_ERASED_USER_COUNT, MAX_ERASED_USER_ID_BYTES)
+        return max(self._delete_events(dataset, {"user_ids": batch}) for batch in batches)
 
     def erase_events(
         self, dataset: str, events: Event | None = None, *, start: Instant | None = None, end: Instant | None = None
@@ -441,8 +452,9 @@ class Client:
             fields["min_snapshot"] = self._get_written_sequence(dataset)
         return fields
 
-    def _download_table(self, path: str) -> pa.Table:
-        return pa.ipc.open_stream(self._transport.request_bytes("GET", path, timeout=self._request_timeout)).read_all()
+    def _download_table(self, path: str, body: bytes | None = None) -> pa.Table:
+        content = self._transport.request_bytes("POST" if body else "GET", path, body, timeout=self._request_timeout)
+        return pa.ipc.open_stream(content).read_all()
 
     @contextlib.contextmanager
     def _retain_replaced_events(

@@ -19,14 +19,12 @@ use userseq_catalog::{
     InheritReplacement, Load, LoadId, LoadPart, LoadStatus, RecordFingerprint, Sequence, TouchLoad,
 };
 use userseq_model::{
-    ConflictPolicy, Error, ErrorCode, LoadReport, MAX_TIMESTAMP, RESTORE_KEY_PREFIX, Result, Schema, Timestamp,
+    ConflictPolicy, Error, ErrorCode, LoadReport, MAX_LOAD_PART_COUNT, MAX_TIMESTAMP, RESTORE_KEY_PREFIX, Result,
+    Schema, Timestamp,
 };
 
 pub(crate) use self::staged::{ColumnTable, FetchError, RowSet, Selection, StagedLoads};
 use crate::Node;
-
-/// Every node holds the parts of all loads in memory.
-const MAX_PART_COUNT: usize = 1_000_000;
 
 /// The position of a slice in a bulk load. The input order is by `part`, then `slice_index`, then row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -269,10 +267,10 @@ impl Node {
         self.catalog().check_ready()?;
         let state = self.catalog().get_state();
         if let Some(load) = state.loads.get(&LoadId(load_id))
-            && load.parts.len() >= MAX_PART_COUNT
+            && load.parts.len() >= MAX_LOAD_PART_COUNT
             && !load.parts.contains_key(&part_number)
         {
-            let message = format!("part {part_number} exceeds the limit of {MAX_PART_COUNT} parts per load");
+            let message = format!("part {part_number} exceeds the limit of {MAX_LOAD_PART_COUNT} parts per load");
             return Err(Error::new(ErrorCode::TooLarge, message));
         }
         let first_part = self.catalog().propose(FinishPart { load_id: LoadId(load_id), part_number, part }).await?;

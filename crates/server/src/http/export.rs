@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
 use serde::Deserialize;
-use userseq_api::{Pin, PinRenewal, PinRequest, TileList, TileSelection, parse_rounded_range};
+use userseq_api::{ExportBody, Pin, PinRenewal, PinRequest, TileList, parse_rounded_range};
 use userseq_cluster::ExportContent;
 use userseq_formats::{EventWriter, WriteOptions};
 use userseq_model::{BoundRounding, DeclaredKey, Error, IdentityDeclaration, Sequence};
@@ -59,21 +59,29 @@ pub(super) async fn export_dataset(
     export_content(&api, &access, parameters, ExportContent::Events).await
 }
 
-/// Downloads some tiles of one part of a snapshot.
+/// Downloads some tiles of one part of a snapshot, or what a filter selects that is too long for a URL.
 #[utoipa::path(
     post,
     path = "/v1/datasets/{dataset}/export",
     params(ExportParameters),
-    request_body = TileSelection,
+    request_body = ExportBody,
     responses((status = OK))
 )]
 pub(super) async fn export_tiles(
     State(api): ApiState,
     access: DatasetAccess,
-    QueryString(parameters): QueryString<ExportParameters>,
-    JsonBody(TileSelection { tiles }): JsonBody<TileSelection>,
+    QueryString(mut parameters): QueryString<ExportParameters>,
+    JsonBody(ExportBody { tiles, events, columns }): JsonBody<ExportBody>,
 ) -> ApiResult<Response> {
-    export_content(&api, &access, parameters, ExportContent::Tiles(Arc::new(tiles))).await
+    for (name, parameter, value) in
+        [("events", &mut parameters.events, events), ("columns", &mut parameters.columns, columns)]
+    {
+        if value.and_then(|value| parameter.replace(value)).is_some() {
+            return Err(Error::invalid_request(format!("{name} is both in the URL and in the body")).into());
+        }
+    }
+    let content = tiles.map_or(ExportContent::Events, |tiles| ExportContent::Tiles(Arc::new(tiles)));
+    export_content(&api, &access, parameters, content).await
 }
 
 #[derive(Deserialize, IntoParams)]

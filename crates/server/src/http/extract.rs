@@ -74,13 +74,17 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for JsonBody<T> {
 
     async fn from_request(request: Request, state: &S) -> ApiResult<Self> {
         let Ok(RequestBody(body)) = RequestBody::from_request(request, state).await;
-        let text = body.read_text().await?;
-        let reject = |reason: String| Error::invalid_request(format!("invalid request body: {reason}"));
-        let mut parser = serde_json::Deserializer::from_str(if text.trim().is_empty() { "{}" } else { &text });
-        let value = serde_path_to_error::deserialize(&mut parser).map_err(|error| reject(error.to_string()))?;
-        parser.end().map_err(|error| reject(error.to_string()))?;
-        Ok(Self(value))
+        parse_json_body(&body.read_text().await?).map(Self)
     }
+}
+
+/// Parses the `text` of a body as [`JsonBody`] does.
+pub(super) fn parse_json_body<T: DeserializeOwned>(text: &str) -> ApiResult<T> {
+    let reject = |reason: String| Error::invalid_request(format!("invalid request body: {reason}"));
+    let mut parser = serde_json::Deserializer::from_str(if text.trim().is_empty() { "{}" } else { text });
+    let value = serde_path_to_error::deserialize(&mut parser).map_err(|error| reject(error.to_string()))?;
+    parser.end().map_err(|error| reject(error.to_string()))?;
+    Ok(value)
 }
 
 /// The optional `Idempotency-Key` header.

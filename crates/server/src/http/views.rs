@@ -6,9 +6,13 @@ use userseq_api::{Empty, View, ViewList};
 
 use super::ApiState;
 use super::access::DatasetAccess;
+use super::body::RequestBody;
 use super::error::ApiResult;
-use super::extract::JsonBody;
+use super::extract::parse_json_body;
 use crate::security::Role;
+
+/// A view has up to 2 MiB of text and column names, and JSON takes up to six bytes for one. The rest is for its other fields.
+const MAX_VIEW_BODY_BYTES: usize = 16 << 20;
 
 /// Lists the views that read the dataset, as far as the caller may read their other datasets too.
 #[utoipa::path(get, path = "/v1/datasets/{dataset}/views", responses((status = OK, body = ViewList)))]
@@ -22,8 +26,10 @@ pub(super) async fn list_views(State(api): ApiState, access: DatasetAccess) -> A
 pub(super) async fn restore_view(
     State(api): ApiState,
     access: DatasetAccess,
-    JsonBody(view): JsonBody<View>,
+    RequestBody(body): RequestBody,
 ) -> ApiResult<Json<Empty>> {
-    api.sql.restore_view(&access.principal, access.authorize(Role::Write)?, view).await?;
+    let dataset = access.authorize(Role::Write)?;
+    let view = parse_json_body(&body.read_limited_text(MAX_VIEW_BODY_BYTES).await?)?;
+    api.sql.restore_view(&access.principal, dataset, view).await?;
     Ok(Json(Empty {}))
 }

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use userseq_api::{TableDefinition, TableList, TableSelection, TableSummary};
 use userseq_catalog::{DatasetId, format_storage_name};
-use userseq_model::{Principal, Result, RowFilter, Sequence, Table};
+use userseq_cluster::ExportContent;
+use userseq_model::{ErrorCode, Principal, Result, RowFilter, Sequence, Table};
 
 use super::{AdmittedExport, ExportPart, QueryService};
 use crate::authorize_filtered_access;
@@ -52,17 +53,30 @@ impl QueryService {
         owner: Option<String>,
         snapshot: Sequence,
     ) -> Result<TableSummary> {
-        let (storage_id, query_json) =
-            (get_storage_id(table), format!(r#"{{"type": "count", "snapshot": {snapshot}}}"#));
-        // A row filter concerns events. Its tokens read the whole of each table in their namespace.
-        let principal = Principal { row_filter: RowFilter::default(), ..principal.clone() };
-        let row_count =
-            self.node.query_as(&principal, &format_storage_name(storage_id), &query_json).await?.stats.event_count;
+        let storage_id = get_storage_id(table);
+        let row_count = self.count_rows(principal, &format_storage_name(storage_id), snapshot).await?;
         let TableDefinition { name, key, columns, is_shadowable, .. } = table.into();
         let has_losses = self.node.catalog().get_state().iter_effective_losses(storage_id).next().is_some();
         let warning =
             has_losses.then(|| format!("table {name:?} is incomplete: an operator abandoned some of its rows"));
         Ok(TableSummary { name, key, columns, owner, is_shadowable, row_count, warning })
+    }
+
+    /// Counts the rows that the storage dataset `storage_name` has in `snapshot`, which must be recent or pinned.
+    async fn count_rows(&self, principal: &Principal, storage_name: &str, snapshot: Sequence) -> Result<u64> {
+        let query_json = format!(r#"{{"type": "count", "snapshot": {snapshot}}}"#);
+        // A row filter concerns events. Its tokens read the whole of each table in their namespace.
+        let principal = Principal { row_filter: RowFilter::default(), ..principal.clone() };
+        match self.node.query_as(&principal, storage_name, &query_json).await {
+            // The counts of the other tables have outlasted the retention. A pin serves exports, but no queries.
+            Err(error) if error.code == ErrorCode::SnapshotExpired => {
+                let part = ExportPart { snapshot: Some(snapshot), index: Some(0), count: Some(1) };
+                let AdmittedExport { export, permit: _permit } =
+                    self.start_export(storage_name, part, (None, ExportContent::Checksums)).await?;
+                Ok(export.read_checksums().await?.count_events())
+            }
+            outcome => Ok(outcome?.stats.event_count),
+        }
     }
 
     /// Starts to read the rows of the table `name`, as events whose `user_id` is the key. The default snapshot has every
