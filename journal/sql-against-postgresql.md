@@ -50,6 +50,60 @@ The 2,600 statements of seeds 1 to 3 ran during the work. None was wrong, and 81
 Ten timed out in a debug build, after which statements were limited to about 1,500 characters. The generator has the author of the planner, and about 90 statements written
 by hand then found four more wrong answers, so it has blind spots: it has few functions, no intervals as values, and floats only in the result.
 
+### Longer runs
+
+**The target of 100,000 statements is not reached.** On 20 cores with a load of 100 to 270, an optimized build ran about 17 a second, and a debug build 5. Runs that
+were stopped are counted up to their last reported statement.
+
+| nested statements | seed | run | wrong | errors | refused | timed out |
+|---|---|--:|--:|--:|--:|--:|
+| `72046759`, optimized | 4501 | 26,592 | 0 | 6 | 9 | 0 |
+| With most corrections below, debug | 4502 | 8,738 | 0 | 1 | 10 | 2 |
+
+One more statement of seed 4501 differed, and PostgreSQL 15.18 was wrong: it omits the `ORDER BY` above sorted grouping sets that have one column under two names. The check now
+skips a statement if PostgreSQL gives our rows with `enable_sort = off`. The errors were [computed keys](bugs/bug-sql-computed-window-keys.md), and a sort whose order DataFusion
+did not recognize after an equality; a sort now ignores what its input claims. One error, "Expects PARTITION BY expression to be ordered", did not recur.
+
+The blind spots mattered more than the count. `--generator expressions` writes flat statements with many functions, arrays, rows, intervals and implicit conversions:
+
+| expressions | seed | run | wrong | errors | refused |
+|---|---|--:|--:|--:|--:|
+| 0.5.0 | 4503 | 3,000 | 63 (2.1%) | 543 (18.1%) | 183 (6.1%) |
+| `72046759` | 4503 | 3,000 | 35 (1.2%) | 524 (17.5%) | 85 (2.8%) |
+| After the first corrections | 4503 | 3,000 | 6 | 0 | 34 (1.1%) |
+| The same | 4504 | 9,497 | 10 | 0 | 138 (1.5%) |
+| After three more | 4505 | 4,658 | 0 | 2 | 68 (1.5%) |
+
+The counts include the 3% that PostgreSQL refuses. One of the 16 was a remainder of a quotient, which is a float here; the generator now casts quotients to `float8`. It also omits
+the functions that we lack and the other differences in the manual, so these shares flatter us. Most refusals group or rank by an interval with months. Both errors cast
+a quoted constant to the narrow type of `revenue % 0.5`. Each longer run has found new causes, so more probably remain.
+
+### Cost
+
+The statements of `benchmarks/measure_sql.py` on 3 million events and two threads, in CPU seconds of three alternating runs with equal rows:
+
+| statement | 0.5.0 | `72046759` | its debug build | debug, with the first corrections |
+|---|---|---|---|---|
+| `clicks_by_campaign` | 0.14-0.16 | 0.14-0.15 | 1.15-1.17 | 1.07-1.12 |
+| `reach_by_channel` | 0.17-0.20 | 0.18 | 1.62-1.77 | 1.63-1.78 |
+| `frequency` | 0.10 | 0.09-0.10 | 0.86-1.00 | 0.80-0.87 |
+| `sessions` | 0.43-0.45 | 0.41-0.45 | 1.38-1.47 | 1.33-1.44 |
+| `purchases_after_click` | 0.05 | 0.04-0.05 | 0.20-0.21 | 0.18-0.19 |
+| `channel_overlap` | 0.35-0.36 | 0.34-0.39 | 2.91-3.09 | 2.90-3.09 |
+
+## The pairs of `attributed_touches`
+
+Windows over all pairs of a user found each journey's priority, length and positions, and exceeded the budget for 4,000 clicks and 4,000 purchases.
+
+| option | outcome |
+|---|---|
+| Aggregate the pairs, and join them again | Not built. It reads and orders the events twice as often. |
+| A window operator that runs on each finished partition | Not built. It needs the join to keep its probe side, which statistics can swap. |
+| **Running counts of the events, of users who convert** | Chosen. The pairs stream. `time_decay` keeps its two windows, and the time is still quadratic. |
+
+In debug builds, with equal rows, the last click on 3 million events took 2.1-2.3 CPU seconds for 2.3-2.7, five models on 500,000 took 5.5-6.2 for 5.3-5.8, and
+`reset_on_conversion` with impressions on 100,000 took 1.8 for 1.3-1.4.
+
 ## Memory outside the budget
 
 DataFusion reserves memory for sorts, joins and aggregates, but not for expressions, for the batches between operators or for windows. We had

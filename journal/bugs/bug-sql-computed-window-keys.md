@@ -1,6 +1,6 @@
 # Some computed keys failed with a dump of the plan
 
-**Found by** the generator of nested statements, 5 times in 26,500.
+**Found by** the generator of nested statements.
 
 **How it showed.** A window partitioned by a comparison of rows failed the check of its order. `string_agg(DISTINCT subquery ORDER BY subquery)` failed too.
 

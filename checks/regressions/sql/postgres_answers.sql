@@ -718,3 +718,14 @@ SELECT budget FROM campaigns WHERE budget > ANY ((SELECT 105) UNION (SELECT 110)
 SELECT DISTINCT ON (campaign, advertiser) budget FROM campaigns ORDER BY advertiser, campaign
 SELECT * FROM (SELECT DISTINCT ON (channel, upper(campaign)) upper(campaign) AS name, channel FROM ads ORDER BY name) pairs
 SELECT '1 day' IS NOT DISTINCT FROM interval '1 day', bid * 0.5 IS DISTINCT FROM '2.46' FROM ads
+SELECT (array_agg(DISTINCT channel))[1], (array_agg(DISTINCT campaign))[1] FROM ads
+SELECT DISTINCT ON (a.campaign, a.channel) channel, campaign, bid FROM ads a ORDER BY channel, campaign, bid
+-- Aggregates that differ only in the parentheses of a condition
+SELECT count(*) FILTER (WHERE NOT (bid > 5 AND is_mobile)), count(*) FILTER (WHERE NOT bid > 5 AND is_mobile), count(*) FILTER (WHERE (bid > 5 AND is_mobile) IS NULL), count(*) FILTER (WHERE bid > 5 AND is_mobile IS NULL) FROM ads
+-- A sort above an equality of a key with its own quotient
+SELECT count(*) OVER (PARTITION BY channel ORDER BY bid) FROM (SELECT channel, bid FROM ads ORDER BY event_id LIMIT 900) first_rows WHERE bid / 7 = bid
+-- Negation, and the choice among intervals
+SELECT -(bid & 5), -(bid | 5), -bid & bid FROM ads
+SELECT greatest(interval '1 month', bid * interval '1 day' + interval '1 hour')::text, least(interval '1 month', NULL)::text, nullif(interval '1 month', bid * interval '1 day')::text FROM ads
+-- A computed item of IN
+SELECT 5 IN (CASE WHEN is_mobile THEN 40 WHEN true THEN bid END, 1), bid + 1 NOT IN (CASE WHEN is_mobile THEN 40 END, 1), upper(channel) IN (CASE WHEN bid > 5 THEN 'VIDEO' ELSE 'SEARCH' END, 'a') FROM ads

@@ -69,11 +69,11 @@ TEMPLATES = {
         "{integer}::numeric",
         "{decimal}::numeric(20, 1)",
         "(- {decimal})",
-        "round({decimal} / {4|0.5|8.0}, 2)",
     ],
     "float": [
         "({float} {+|-|*} {~float})",
         "({float} / {4|0.5})",
+        "round({decimal} / {4|0.5|8.0}, 2)::float8",
         "{abs|floor|ceil|trunc|sign}({float})",
         "power({integer} % 9, 2)",
         "{integer}::float8",

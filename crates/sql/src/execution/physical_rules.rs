@@ -76,6 +76,8 @@ pub(super) fn sort_inputs(mut plan: Plan) -> Result<Plan> {
     let mut requirements = plan.required_input_ordering().into_iter();
     let sort_input = |input: Plan| match requirements.next().flatten().map(|it| it.into_single()) {
         Some(order) if !input.equivalence_properties().ordering_satisfy_requirement(order.clone())? => {
+            // After an equality such as `a / 7 = a`, DataFusion would not recognize the order of this sort.
+            let input = declare_orderings(input, Default::default());
             Ok(Transformed::yes(Arc::new(SortExec::new(order.into(), input)) as Plan))
         }
         _ => Ok(Transformed::no(input)),

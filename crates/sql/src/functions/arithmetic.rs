@@ -194,6 +194,12 @@ fn check_operators(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
             let function = CheckedOperator { operator, signature: Signature::any(2, Volatility::Immutable) };
             Ok(Transformed::yes(ScalarUDF::from(function).call(vec![*left, *right])))
         }
+        // The optimizer takes the negation of an integer for the inversion of its bits.
+        Expr::Negative(value) if let Some(value_type) = value.get_type(schema).ok().filter(DataType::is_integer) => {
+            let function =
+                CheckedOperator { operator: Operator::Minus, signature: Signature::any(2, Volatility::Immutable) };
+            Ok(Transformed::yes(ScalarUDF::from(function).call(vec![lit(ScalarValue::new_zero(&value_type)?), *value])))
+        }
         expression => Ok(Transformed::no(expression)),
     })
 }

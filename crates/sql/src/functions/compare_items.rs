@@ -25,8 +25,11 @@ pub(crate) const COMPARE_ITEMS_FUNCTION_NAME: &str = "compare_items";
 pub(crate) const CONTAINS_ITEMS_FUNCTION_NAME: &str = "contains_items";
 
 pub(super) fn list_item_functions() -> [ScalarUDF; 2] {
-    let signature = Signature::user_defined(Volatility::Immutable);
-    [CompareItems(signature.clone()).into(), ContainsItems(signature).into()]
+    [create_compare_items(), ContainsItems(Signature::user_defined(Volatility::Immutable)).into()]
+}
+
+pub(crate) fn create_compare_items() -> ScalarUDF {
+    CompareItems(Signature::user_defined(Volatility::Immutable)).into()
 }
 
 fn find_item_type(array_type: &DataType) -> Result<&DataType> {
@@ -39,7 +42,7 @@ fn find_item_type(array_type: &DataType) -> Result<&DataType> {
 
 fn find_comparison_type(left: &DataType, right: &DataType) -> Result<DataType> {
     match find_common_type(&[left.clone(), right.clone()]).or_else(|| comparison_coercion(left, right)) {
-        Some(DataType::Interval(_)) => not_impl_err!("comparing the items of an array of intervals; use unnest"),
+        Some(DataType::Interval(_)) => not_impl_err!("a computed list of intervals; compare extract(epoch FROM ...)"),
         Some(DataType::Null) => Ok(DataType::Boolean),
         Some(common_type) if !common_type.is_nested() => Ok(common_type),
         _ => plan_err!("cannot compare {left} with {right}"),

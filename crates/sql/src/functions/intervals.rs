@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{ArrayRef, AsArray, DurationMicrosecondArray, IntervalMonthDayNanoArray};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, DurationMicrosecondArray, IntervalMonthDayNanoArray};
 use datafusion::arrow::compute::try_binary;
 use datafusion::arrow::datatypes::{
     DataType, DurationMicrosecondType, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit,
@@ -11,7 +11,7 @@ use datafusion::arrow::datatypes::{
 use datafusion::arrow::error::ArrowError;
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, ScalarValue};
-use datafusion::logical_expr::{Case, ColumnarValue, Expr, ExprSchemable, LogicalPlan, Operator, cast, lit};
+use datafusion::logical_expr::{Case, ColumnarValue, Expr, ExprSchemable, LogicalPlan, Operator, ScalarUDF, cast, lit};
 use userseq_model::MICROS_PER_DAY;
 
 use super::kernel::{apply_kernel, create_kernel};
@@ -43,7 +43,11 @@ pub(super) fn compare_lengths(mut expression: Expr, schema: &DFSchema) -> Result
         }
         Expr::InList(test) => (test.list.iter_mut().chain([&mut *test.expr]).collect(), false),
         Expr::ScalarFunction(call) if ["greatest", "least", "nullif"].contains(&call.name()) => {
-            (call.args.iter_mut().collect(), true)
+            if !call.args.iter().all(|operand| operand.get_type(schema).is_ok_and(|it| it == INTERVAL_TYPE)) {
+                return Ok(Transformed::no(expression));
+            }
+            call.func = create_interval_selector(call.name(), call.args.len()).into();
+            return Ok(Transformed::yes(expression));
         }
         Expr::AggregateFunction(call) if call.params.distinct || ["min", "max"].contains(&call.func.name()) => {
             (call.params.args.iter_mut().collect(), true)
@@ -61,6 +65,28 @@ pub(super) fn compare_lengths(mut expression: Expr, schema: &DFSchema) -> Result
         (*operand, is_changed) = (if returns_operand { cast(length, INTERVAL_TYPE) } else { length }, true);
     }
     Ok(Transformed::new_transformed(expression, is_changed))
+}
+
+/// Returns `greatest`, `least` or `nullif` of intervals, which compares their lengths and returns one of them unchanged.
+fn create_interval_selector(name: &str, argument_count: usize) -> ScalarUDF {
+    let (is_nullif, sign) = (name == "nullif", if name == "least" { 1 } else { -1 });
+    let select_intervals = move |arguments: &[ColumnarValue]| {
+        let arrays = ColumnarValue::values_to_arrays(arguments)?;
+        let select_interval = |row: usize| {
+            let get_value = |array: &ArrayRef| {
+                array.is_valid(row).then(|| array.as_primitive::<IntervalMonthDayNanoType>().value(row))
+            };
+            if is_nullif {
+                let other_length = get_value(&arrays[1]).map(count_microseconds);
+                return get_value(&arrays[0]).filter(|value| Some(count_microseconds(*value)) != other_length);
+            }
+            arrays.iter().filter_map(get_value).min_by_key(|value| sign * count_microseconds(*value))
+        };
+        Ok(ColumnarValue::Array(Arc::new(IntervalMonthDayNanoArray::from_iter(
+            (0..arrays[0].len()).map(select_interval),
+        ))))
+    };
+    create_kernel(&format!("{name}_interval"), vec![INTERVAL_TYPE; argument_count], INTERVAL_TYPE, select_intervals)
 }
 
 /// Makes `plan` order intervals by their lengths, and -0 like 0, if it is a sort.
@@ -83,7 +109,7 @@ fn measure_interval(interval: Expr, schema: &DFSchema) -> Expr {
         }
         Expr::ScalarFunction(mut call) if call.name() == SPLIT_DAYS_FUNCTION_NAME => call.args.remove(0),
         interval => apply_kernel("interval_length", (interval, INTERVAL_TYPE), DURATION_TYPE, |intervals| {
-            let measure = |interval| count_microseconds(interval).ok_or_else(create_range_error);
+            let measure = |interval| i64::try_from(count_microseconds(interval)).map_err(|_| create_range_error());
             Ok(Arc::new(
                 intervals
                     .as_primitive::<IntervalMonthDayNanoType>()
@@ -103,15 +129,17 @@ pub(super) fn split_days(duration: Expr) -> Expr {
     })
 }
 
-fn count_microseconds(interval: IntervalMonthDayNano) -> Option<i64> {
+fn count_microseconds(interval: IntervalMonthDayNano) -> i128 {
     let day_count = i64::from(interval.months) * DAYS_PER_MONTH + i64::from(interval.days);
-    day_count.checked_mul(MICROS_PER_DAY)?.checked_add(interval.nanoseconds / 1000)
+    i128::from(day_count) * i128::from(MICROS_PER_DAY) + i128::from(interval.nanoseconds / 1000)
 }
 
 /// Returns the length of `interval` in UTC, if it is a constant of days and whole microseconds.
 pub(super) fn convert_to_duration(interval: &Expr) -> Option<Expr> {
     let ScalarValue::IntervalMonthDayNano(Some(interval)) = interval.as_literal()? else { return None };
-    let length = count_microseconds(*interval).filter(|_| interval.months == 0 && interval.nanoseconds % 1000 == 0)?;
+    let length = i64::try_from(count_microseconds(*interval))
+        .ok()
+        .filter(|_| interval.months == 0 && interval.nanoseconds % 1000 == 0)?;
     Some(lit(ScalarValue::DurationMicrosecond(Some(length))))
 }
 

@@ -16,6 +16,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchemaRef, JoinType, NullEquality, not_impl_err, plan_err};
 use datafusion::functions_aggregate::expr_fn::first_value;
 use datafusion::functions_aggregate::first_last::first_value_udaf;
+use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::utils::{conjunction, grouping_set_to_exprlist, merge_schema, split_conjunction_owned};
 use datafusion::logical_expr::{
     Aggregate, Distinct, DistinctOn, Expr, GroupingSet, Join, Limit, LogicalPlan, LogicalPlanBuilder, Operator,
@@ -258,6 +259,7 @@ impl Normalizer {
                 Expr::AggregateFunction(mut call)
                     if call.func.name() == "nth_value" && call.params.args.get(1) == Some(&lit(1_i64)) =>
                 {
+                    order_distinct_values(&mut call);
                     (call.func, call.params.distinct) = (first_value_udaf(), false);
                     call.params.args.truncate(1);
                     guard_divisors(Expr::AggregateFunction(call))?
@@ -337,7 +339,11 @@ impl Normalizer {
         let original_keys = grouping_set_to_exprlist(&aggregate.group_expr)?;
         let keys = self.normalize_expressions(original_keys.iter().copied(), &mut input)?;
         let mut calls = self.normalize_expressions(&aggregate.aggr_expr, &mut input)?;
-        calls.iter_mut().for_each(order_distinct_values);
+        for call in &mut calls {
+            if let Expr::AggregateFunction(call) = call {
+                order_distinct_values(call);
+            }
+        }
         // Each copy of a subquery becomes another stage, and the order of a DISTINCT aggregate would differ from its argument.
         let operands = calls.iter_mut().flat_map(list_distinct_operands).filter(|it| has_subquery([&**it]));
         input.plan = append_columns(input.plan, self.replace_by_columns(operands))?;
@@ -495,9 +501,8 @@ fn list_distinct_operands(call: &mut Expr) -> Vec<&mut Expr> {
 }
 
 /// Sorts the values of `call` if it lists distinct ones in no stated order, as PostgreSQL does. Equal sets are then equal values.
-fn order_distinct_values(call: &mut Expr) {
-    if let Expr::AggregateFunction(call) = call
-        && ["array_agg", "string_agg"].contains(&call.func.name())
+fn order_distinct_values(call: &mut AggregateFunction) {
+    if ["array_agg", "nth_value", "string_agg"].contains(&call.func.name())
         && call.params.distinct
         && call.params.order_by.is_empty()
         && let Some(value) = call.params.args.first().filter(|value| !value.is_volatile())

@@ -5,20 +5,23 @@ use std::sync::Arc;
 use datafusion::arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, ScalarValue, not_impl_err};
+use datafusion::functions_nested::expr_fn::make_array;
 use datafusion::logical_expr::{
     Case, Expr, ExprSchemable, LogicalPlan, Projection, Union, WindowFrame, WindowFrameBound, WindowFrameUnits, cast,
     lit,
 };
 
-use super::operators::list_columns;
+use super::operators::{has_subquery, list_columns};
 use crate::error::Result;
 use crate::functions::common_types::{find_common_type, unify_operands};
+use crate::functions::compare_items::create_compare_items;
 use crate::functions::intervals::is_interval;
 use crate::functions::rewrite::rewrite_expressions;
 
 pub(super) fn resolve_mixed_types(plan: LogicalPlan) -> Result<LogicalPlan> {
     let resolve_operands = |expression, schema: &DFSchema| {
         unify_compared_values(expression, schema)?
+            .transform_data(|expression| compare_computed_items(expression, schema))?
             .transform_data(narrow_place_count)?
             .transform_data(|expression| adapt_operand(expression, schema))
     };
@@ -85,6 +88,23 @@ fn unify_compared_values(mut expression: Expr, schema: &DFSchema) -> Result<Tran
     };
     let is_changed = unify_operands(operands, schema);
     Ok(Transformed::new_transformed(expression, is_changed))
+}
+
+/// Makes `IN` with a computed item an `ANY`. DataFusion takes an item for a constant if it is one for no rows, as `CASE` can be.
+fn compare_computed_items(expression: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    let is_computed = |item: &Expr| {
+        !matches!(item, Expr::Column(_) | Expr::OuterReferenceColumn(..))
+            && (item.any_column_refs() || item.contains_outer() || has_subquery([item]))
+    };
+    match expression {
+        Expr::InList(test)
+            if test.list.iter().any(is_computed) && test.expr.get_type(schema).is_ok_and(|it| !it.is_nested()) =>
+        {
+            let has_match = create_compare_items().call(vec![*test.expr, make_array(test.list), lit("=")]);
+            Ok(Transformed::yes(if test.negated { !has_match } else { has_match }))
+        }
+        expression => Ok(Transformed::no(expression)),
+    }
 }
 
 /// DataFusion has no digit for the carry of `ceil(0.5)`, and cannot order a `RANGE` frame by an interval.

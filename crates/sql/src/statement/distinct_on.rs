@@ -5,6 +5,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use super::normalize_name;
+use super::select_list::{derive_name, is_column};
 
 pub(super) fn align_distinct_keys(query: &mut Query) {
     let SetExpr::Select(select) = &mut *query.body else { return };
@@ -15,12 +16,22 @@ pub(super) fn align_distinct_keys(query: &mut Query) {
     };
     for (index, sort_key) in order.iter().enumerate().take(keys.len()) {
         let sort_value = find_definition(&sort_key.expr, &select.projection);
-        let is_same = |key: &Expr| find_definition(key, &select.projection) == sort_value;
+        let is_same = |key: &Expr| may_be_same(find_definition(key, &select.projection), sort_value);
         let Some(offset) = keys[index..].iter().position(is_same) else { return };
         keys.swap(index, index + offset);
     }
     let unsorted_keys = keys.iter().skip(order.len()).cloned();
     order.extend(unsorted_keys.map(|expr| OrderByExpr { expr, options: Default::default(), with_fill: None }));
+}
+
+/// Returns whether `left` and `right` are equal, apart from the table of a column. The planner then checks the keys.
+fn may_be_same(left: &Expr, right: &Expr) -> bool {
+    match (left, right) {
+        (Expr::Identifier(_), other) | (other, Expr::Identifier(_)) if is_column(other) => {
+            derive_name(left) == derive_name(right)
+        }
+        _ => left == right,
+    }
 }
 
 /// Returns the item of `projection` that `key` means by its alias or position, or else `key`.

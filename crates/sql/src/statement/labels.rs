@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause,
-    FunctionArguments, Statement, Subscript, Value, visit_expressions, visit_expressions_mut,
+    FunctionArguments, Statement, Subscript, UnaryOperator, Value, visit_expressions, visit_expressions_mut,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -36,6 +36,17 @@ pub(super) fn label_expressions(tree: &mut Statement) {
             {
                 **right = subquery;
                 add_subquery_label(expression);
+            }
+            Expr::UnaryOp { op: UnaryOperator::Not, expr: operand }
+            | Expr::IsNull(operand)
+            | Expr::IsNotNull(operand)
+            | Expr::IsTrue(operand)
+            | Expr::IsNotTrue(operand)
+            | Expr::IsFalse(operand)
+            | Expr::IsNotFalse(operand)
+                if find_precedence(operand).is_some_and(|it| Some(it) <= get_precedence(&BinaryOperator::And)) =>
+            {
+                add_label(operand);
             }
             Expr::BinaryOp { left, op, right } if let Some(precedence) = get_precedence(op) => {
                 // The type of a constant decides whether a division is one of integers.
