@@ -38,5 +38,40 @@ have to give the same bits on every replica. A synthetic merged piece needs a se
 **Costs.** Every part lists all conversions, and keeps a batch of up to 130 MB. A scan that exceeds its budget starts again on one thread. Up to 131,072
 touches of a user now stay decoded, in 1.5 MB per thread and class.
 
-**Left.** Markov still merges the lookback again for each batch of 870,000 conversions. A count by a value that is unique in ten million events needs
-more than a node of 1 GB gives a query.
+## Memory
+
+The guess above about Markov's buffers was right, but fewer rows for each piece was not the main remedy. *Types* on one thread, in an optimized build of the engine alone:
+
+| MB charged; CPU seconds | Markov | Shapley | all seven |
+|---|--:|--:|--:|
+| Before | 1,461; 5.9 | 623; 2.6 | 2,067; 18.6 |
+| A merge takes the unused buffer that fits best | 264; 5.4 | 165; 2.5 | 411; 17.4 |
+| And over 128 pieces divide 262,144 rows among them | 59; 7.0 | 49; 3.0 | 122; 18.8 |
+
+These are single runs on a saturated machine, with equal answers. The second change may cost such a bot a fifth more CPU for those two models. A bot now has one part for each 200 MB of a query's budget.
+Under a limit of 4 GB, all seven models ran in five parts, with 606 MB and 21 CPU seconds. They still miss ten seconds on fewer than three cores.
+
+## Periods
+
+With an `interval`, the models ran once for each period, and each run read its lookback. The times that lie in the windows of all conversions of a period move by one period, so
+`common_touches.rs` keeps their sums by group, and the passes read only the times before and after them.
+
+| CPU seconds by campaign and hour, with the generator's bot | before | after | answer |
+|---|--:|--:|---|
+| time decay | 21.5, 21.9, 21.7 | 1.2, 1.3, 1.4 | within 2e-11 |
+| linear | 19.0 | 1.0 | same digits |
+| position based | 19.8 | 1.7 | same digits |
+| Shapley | 25.5 | 1.6 | same digits |
+
+- Subtracting floats would make a sum depend on earlier periods, and so on how parts and groups are ordered. The fixed point of the passes would lose 36 bits to a reference time that periods share.
+  A sum is therefore five integers, each for 40 binary exponents, and is exact.
+- Adding each group's credit to the wide sums raised the memory from 480 to 646 MB. It now goes to the narrow ones where it fits.
+- **Failed:** using the sums from 1,024 touches on. Such users have nearly as many campaigns as touches, and 20 million ordinary events took 1.3 to 1.5 times the CPU by day or hour. From 32,768 on,
+  ordinary scans differ by no more than their noise of about a tenth.
+
+## Left
+
+- Markov still merges the lookback again for each batch of conversions, and a `conversion_breakdown` without an `interval` reads it again for each group.
+- An attribution keeps a row for each group and period until it is ranked: 480 MB for that query with one model. A count ranks its groups in a first pass, which could be done here too.
+- A count by a value that is unique in ten million events is charged 956 MB, so it needs a limit of 4 GB. One scan for each shard of the groups would bound that for numbers. It was not built: the node's dictionary
+  would still hold every string, and several nodes with equal sizes would repeat those scans in about 40 rounds.

@@ -31,3 +31,5 @@ each, so their descriptors go through the cache. Charging those too would refuse
 
 **Test.** `a_long_list_of_sections_stays_compressed_and_is_stored_unchanged`, `events_of_unique_types_are_merged_replaced_and_reopened` and
 `a_restore_has_a_higher_limit`.
+
+Measured again with the engine alone, a count of 200,000 types took 696 MB, or 3.5 KB for each. Charging that would refuse the count that `test_many_stored_event_types_open_within_memory_limit` requires.

@@ -16,13 +16,10 @@ ATTRIBUTION = {
     "interval": "hour",
     "limit": 10,
 }
-OPEN_BUG = pytest.mark.xfail(
-    raises=pytest.fail.Exception, reason="A fractional model reads the touches of the lookback again for each period"
-)
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=OPEN_BUG), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_hourly_attribution_beside_bot_is_answered_in_ten_seconds(has_trigger):
     """An attribution by campaign and hour is answered in ten seconds.
 

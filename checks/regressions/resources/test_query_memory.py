@@ -316,7 +316,6 @@ def test_small_lookup_table_fits_query_budget():
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(raises=pytest.fail.Exception, reason="The state for the bot's conversions exceeds the query budget")
 def test_attribution_of_every_event_of_bot_is_answered():
     """Each of a bot's ten million events is attributed to all earlier ones by all models, under a limit of 4 GB."""
     with start_bot_cluster() as cluster:

@@ -1,7 +1,7 @@
 //! The memory that all queries of a node share: scans, caches, aggregates, results and their JSON.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
 use userseq_model::{Error, ErrorCode, Result};
@@ -16,6 +16,7 @@ struct State {
     reserved_bytes: AtomicUsize,
     /// In order of registration.
     evictors: Mutex<Vec<Weak<Evictor>>>,
+    read_free_bytes: OnceLock<fn() -> usize>,
 }
 
 /// Drops one value that holds a [`Reservation`] but that no running query needs. Returns whether there was one. Any
@@ -32,7 +33,14 @@ pub struct Reservation {
 impl MemoryPool {
     /// Creates a pool of `capacity_bytes`, of which one reservation may take half.
     pub fn new(capacity_bytes: usize) -> Self {
-        Self(Some(Arc::new(State { capacity_bytes, reserved_bytes: 0.into(), evictors: Mutex::default() })))
+        let (reserved_bytes, evictors, read_free_bytes) = Default::default();
+        Self(Some(Arc::new(State { capacity_bytes, reserved_bytes, evictors, read_free_bytes })))
+    }
+
+    /// Grants the second half of the capacity only as far as `read_free_bytes` says that the process can grow. The budgets
+    /// of a node add up to more than its memory.
+    pub fn limit_to_free_memory(&self, read_free_bytes: fn() -> usize) {
+        self.0.as_ref().inspect(|state| _ = state.read_free_bytes.set(read_free_bytes));
     }
 
     /// Calls `evict` before a reservation is refused for lack of room, until the returned pointer is dropped.
@@ -50,6 +58,11 @@ impl MemoryPool {
     /// Returns the bytes that can be reserved without an eviction.
     pub(crate) fn count_free_bytes(&self) -> usize {
         self.0.as_ref().map_or(usize::MAX, |state| state.capacity_bytes - self.reserved_bytes())
+    }
+
+    /// Returns the size that one reservation may reach.
+    pub(crate) fn get_max_reservation_bytes(&self) -> usize {
+        self.0.as_ref().map_or(usize::MAX, |state| state.capacity_bytes / 2)
     }
 
     /// Fails like [`Reservation::resize`].
@@ -80,16 +93,21 @@ impl Reservation {
     /// with [`ErrorCode::Overloaded`] if other reservations leave no room.
     pub fn resize(&mut self, byte_count: usize) -> Result<()> {
         if let Some(state) = self.pool.0.as_ref().filter(|_| byte_count > self.byte_count) {
-            let State { capacity_bytes, reserved_bytes, evictors } = &**state;
+            let State { capacity_bytes, reserved_bytes, evictors, read_free_bytes } = &**state;
             if byte_count > capacity_bytes / 2 {
                 return Err(describe_exceeded_budget(capacity_bytes / 2));
             }
-            let add = |bytes: usize| Some(bytes + byte_count - self.byte_count).filter(|sum| sum <= capacity_bytes);
+            let growth_bytes = byte_count - self.byte_count;
+            let get_max_bytes = || match read_free_bytes.get() {
+                Some(read_free_bytes) if read_free_bytes() < growth_bytes => capacity_bytes / 2,
+                _ => *capacity_bytes,
+            };
+            let add = |bytes: usize| Some(bytes + growth_bytes).filter(|sum| *sum <= get_max_bytes());
             while reserved_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add).is_err() {
                 let evictors = Vec::from_iter(evictors.lock().iter().filter_map(Weak::upgrade));
                 if !evictors.iter().any(|evict| evict()) {
                     let message =
-                        format!("the running queries use all {capacity_bytes} bytes that a node has for them");
+                        format!("the running queries use all {} bytes that a node has for them", get_max_bytes());
                     return Err(Error::new(ErrorCode::Overloaded, message));
                 }
             }
@@ -150,6 +168,15 @@ mod tests {
         assert_eq!((merged.byte_count(), pool.reserved_bytes()), (45, 80));
         drop((first, merged));
         assert_eq!(pool.reserved_bytes(), 0);
+    }
+
+    #[test]
+    fn the_second_half_of_the_capacity_needs_free_memory() {
+        let pool = MemoryPool::new(100);
+        pool.limit_to_free_memory(|| 10);
+        let _first = pool.reserve(50).unwrap();
+        assert_eq!(pool.reserve(11).unwrap_err().code, ErrorCode::Overloaded);
+        pool.reserve(10).unwrap();
     }
 
     #[test]

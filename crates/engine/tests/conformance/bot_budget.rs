@@ -160,6 +160,63 @@ fn attribution_over_many_pieces_matches_the_reference() -> Result<()> {
     Scenario { schema: create_schema(), operations }.check(&mut StoredDataset::with_min_block_rows(0, 200)?)
 }
 
+/// Returns clicks, views and purchases over four days. No touch lies in the third, and some values are very large.
+fn create_hourly_events() -> Vec<Event> {
+    let mut random = create_random(0);
+    let create_random_event = |index: u64| {
+        let event_type = match index % 199 {
+            0 => "purchase",
+            1..10 => "view",
+            _ => "click",
+        };
+        let hour = match random.random_range(0..96) {
+            hour @ 48..72 if event_type != "purchase" => hour - 48,
+            hour => hour,
+        };
+        let page = match index % (199 * 40) {
+            0 => 1 << 40,
+            // These groups enter and leave the windows.
+            1..200 => 100 + hour / 4,
+            _ => random.random_range(1..500u32).ilog2().into(),
+        };
+        let mut event = create_event(index, (hour * 60 + random.random_range(0..60)) * 60_000_000, event_type, page);
+        event.properties.insert("url".to_owned(), Value::String(format!("/{}", (index % 50).min(1))));
+        event
+    };
+    Vec::from_iter((0..40_000).map(create_random_event))
+}
+
+#[test]
+fn attribution_whose_lookback_spans_many_periods_matches_the_reference() -> Result<()> {
+    let mut events = create_hourly_events();
+    let live_events = events.split_off(39_000);
+    let mut operations =
+        vec![Operation::Commit(CommitKind::Bulk, events), Operation::Commit(CommitKind::Live, live_events)];
+    let touch_lists = [
+        json!([{"event": "click"}]),
+        json!([{"lookback": "30h"}]),
+        json!([{"event": "click", "lookback": "2d"}, {"event": "view", "lookback": "90m"}]),
+        json!([{"event": "view", "lookback": "5m", "priority": 1}, {"event": "click", "lookback": "40h"}]),
+    ];
+    for (index, touches) in touch_lists.iter().enumerate() {
+        let option_sets = [
+            json!({}),
+            json!({"half_life": "5m"}),
+            json!({"half_life": "40m", "match_property": "url"}),
+            json!({"half_life": "1s", "conversion_breakdown": ["url"]}),
+            json!({"half_life": "20m", "conversion_breakdown": ["url"]}),
+        ];
+        operations.extend(option_sets.into_iter().skip(index % 2).step_by(2).map(|mut query| {
+            (query["type"], query["conversion"]) = (json!("attribution"), json!({"event": "purchase"}));
+            (query["touches"], query["breakdown"]) = (touches.clone(), json!(["page"]));
+            (query["interval"], query["value"]) = (json!("hour"), json!("page"));
+            query["models"] = json!(["linear", "position_based", "time_decay", "shapley"]);
+            Operation::Query(query, 0)
+        }));
+    }
+    Scenario { schema: create_schema(), operations }.check(&mut StoredDataset::with_large_blocks(0)?)
+}
+
 #[test]
 fn a_funnel_over_one_timestamp_needs_no_memory_per_event() -> Result<()> {
     let events = Vec::from_iter((0..3 * EVENT_COUNT).map(|index| create_event(index, 0, "view", index as i64 % 3)));

@@ -24,20 +24,33 @@ impl ConversionGroups {
         Self { grouper: Grouper::for_last_fields(plan, touch_field_count), groups: Vec::new(), conversions: Vec::new() }
     }
 
-    /// Calls `visit` with each group of the conversions of `batch`, which stay in event order.
-    pub fn split_batch(&mut self, batch: ConversionBatch, mut visit: impl FnMut(usize, ConversionBatch)) {
+    /// Calls `visit` with each group of the conversions of `batch`, which stay in event order. With `needs_time_order`, the
+    /// groups follow the order of their first conversions.
+    pub fn split_batch(
+        &mut self,
+        batch: ConversionBatch,
+        needs_time_order: bool,
+        mut visit: impl FnMut(usize, ConversionBatch),
+    ) {
         let Self { grouper, groups, conversions } = self;
-        let find_group =
-            |conversion: &Conversion| grouper.get_group(&conversion.event.resolve(batch.conversion_series)) as u32;
+        let mut find_group = |conversion: &Conversion| grouper.get_group(&batch.get_event(conversion)) as u32;
         groups.clear();
         reserve_exact_charged(groups, batch.conversions.len());
-        groups.extend(batch.conversions.iter().map(find_group).zip(0..));
+        groups.extend(batch.conversions.iter().map(&mut find_group).zip(0..));
         sort_charged(groups, Ord::cmp);
+        if needs_time_order {
+            for same_group in groups.chunk_by_mut(|left, right| left.0 == right.0) {
+                let first_index = same_group[0].1;
+                same_group.iter_mut().for_each(|(key, _)| *key = first_index);
+            }
+            sort_charged(groups, Ord::cmp);
+        }
         for same_group in groups.chunk_by(|left, right| left.0 == right.0) {
             conversions.clear();
             reserve_exact_charged(conversions, same_group.len());
             conversions.extend(same_group.iter().map(|(_, index)| batch.conversions[*index as usize]));
-            visit(same_group[0].0 as usize, ConversionBatch { conversions, ..batch });
+            let group = if needs_time_order { find_group(&conversions[0]) } else { same_group[0].0 };
+            visit(group as usize, ConversionBatch { conversions, ..batch });
         }
     }
 

@@ -51,6 +51,24 @@ impl CreditTable {
         grow_to(&mut self.wide, group + 1)[group] += credit;
     }
 
+    /// Adds `credit`, rounded to the unit of the narrow sums. Those take it if it fits, since they need half the memory.
+    #[inline]
+    pub fn add_rounded(&mut self, group: usize, credit: Rate) {
+        let scales = get_narrow_scales(true);
+        let (rounded, sums) = (
+            [0, 1].map(|index| (credit[index] * scales[index]).round_ties_even()),
+            grow_to(&mut self.narrow, group + 1),
+        );
+        let bound = (0..2).map(|index| rounded[index].abs() + (sums[group][index] as f64).abs()).fold(0.0, f64::max);
+        if bound < NARROW_CAPACITY / 2.0 {
+            sums[group] = [0, 1].map(|index| sums[group][index] + rounded[index] as i64);
+            self.narrow_bound = self.narrow_bound.max(bound);
+        } else {
+            let counters = [0, 1].map(|index| (rounded[index] as i128) << DROPPED_BITS[index]);
+            self.add(group, FixedCredit::from_counters(&counters));
+        }
+    }
+
     /// Adds `credit` to each of `groups`.
     #[inline]
     pub fn add_equal(&mut self, groups: Groups, credit: FixedCredit) {

@@ -69,7 +69,7 @@ fn exp2_vectors<S: Simd, const COUNT: usize>(simd: S, left: [f64x8<S>; COUNT], r
 }
 
 /// The weights of touches, relative to one at `reference_time`.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) struct Decay {
     pub reference_time: Timestamp,
     exponent_per_micro: f64,
@@ -80,6 +80,12 @@ impl Decay {
     #[inline]
     pub fn new(half_life: i64, reference_time: Timestamp) -> Self {
         Self { reference_time, exponent_per_micro: -1.0 / half_life as f64, negligible_age: 900.0 * half_life as f64 }
+    }
+
+    /// Moves the reference time to the next multiple of at most `half_life_count` half-lives.
+    pub fn round_up(self, half_life_count: i64) -> Self {
+        let step = ((half_life_count as f64 / -self.exponent_per_micro) as i64).min(MAX_AGE / 2);
+        Self { reference_time: (self.reference_time.div_euclid(step) + 1) * step, ..self }
     }
 
     /// Returns the weight of a touch at `time`, which precedes the reference time by at most 1,000 half-lives.
@@ -143,7 +149,7 @@ impl Decay {
     }
 }
 
-/// Converts `weight`, which is from 0 to 1, to fixed point. It is at least 1, so that every touch shows in a sum.
+/// Converts `weight`, which is from 0 to 2^30, to fixed point. It is at least 1, so that every touch shows in a sum.
 pub(super) fn to_fixed_weight(weight: f64) -> i128 {
     ((weight * UNIT_WEIGHT as f64) as i128).max(1)
 }

@@ -1,7 +1,8 @@
 //! Attribution. First and last touch are one search per conversion, and [`single_touch`] does those in bulk if the
 //! query has no other model. The others are in [`shares`], [`shapley`] and [`journeys`], and each takes time near-linear
-//! in touches plus conversions. [`fused_decay`] takes most users of a query that has only time decay.
+//! in touches plus conversions, also by period ([`common_touches`]). [`fused_decay`] takes most users of a query that has only time decay.
 
+mod common_touches;
 mod conversion_groups;
 mod credit;
 mod credit_table;

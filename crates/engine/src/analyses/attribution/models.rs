@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use userseq_model::query::{Attribution, AttributionModel};
 
+use super::common_touches::has_common_touches;
 use super::conversion_groups::ConversionGroups;
 use super::credit::{FixedCredit, Totals};
 use super::credit_table::CreditTable;
@@ -105,8 +106,27 @@ impl Models {
 
     #[inline]
     fn attribute_by_period(&mut self, plan: &Plan, batch: ConversionBatch) {
+        let shares_touches = (plan.calendar.as_ref())
+            .is_some_and(|calendar| self.has_fractional_model() && has_common_touches(batch, calendar));
+        if shares_touches {
+            self.enable_common_touches(true);
+        }
+        self.run_models_by_period(plan, batch, shares_touches);
+        if shares_touches {
+            self.enable_common_touches(false);
+        }
+    }
+
+    fn enable_common_touches(&mut self, is_enabled: bool) {
+        self.shares.get_common_touches().set_enabled(is_enabled);
+        self.shapley.common_touches.set_enabled(is_enabled);
+    }
+
+    /// The periods ascend if `needs_time_order`.
+    #[inline]
+    fn run_models_by_period(&mut self, plan: &Plan, batch: ConversionBatch, needs_time_order: bool) {
         if let Some(mut groups) = self.conversion_groups.take() {
-            groups.split_batch(batch, |group, batch| {
+            groups.split_batch(batch, needs_time_order, |group, batch| {
                 self.grouper.fix_period(group);
                 self.run_models(batch);
             });

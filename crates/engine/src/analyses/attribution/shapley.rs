@@ -9,9 +9,11 @@ use std::sync::Arc;
 
 use fearless_simd::{Level, Simd, dispatch};
 use userseq_model::Timestamp;
+use userseq_model::query::UNBOUNDED_RANGE;
 
 use super::super::grow_to;
 use super::super::lists::{Column, Columns, EventList, ListReader};
+use super::common_touches::{CommonTouches, SumKind};
 use super::credit::FixedCredit;
 use super::credit_table::CreditTable;
 use super::own_touches::OwnTouches;
@@ -25,6 +27,8 @@ pub(super) struct Shapley {
     /// Per class: the touches that have yet to enter the window, and those that have yet to leave it.
     classes: Vec<[TouchQueue; 2]>,
     window: Window,
+    /// These stay in the window for the whole batch, and pass through no queue.
+    pub common_touches: CommonTouches,
 }
 
 /// The touches of a series in time order, decoded one part at a time.
@@ -112,7 +116,12 @@ impl Window {
 
 impl Shapley {
     pub fn new(plan: &Arc<Plan>) -> Self {
-        Self { reader: ListReader::new(plan), classes: Vec::new(), window: Window::default() }
+        Self {
+            reader: ListReader::new(plan),
+            classes: Vec::new(),
+            window: Window::default(),
+            common_touches: CommonTouches::default(),
+        }
     }
 
     /// Adds the batch's credit to `table`, and returns that of the conversions that have touches.
@@ -123,7 +132,39 @@ impl Shapley {
         table: &mut CreditTable,
     ) -> FixedCredit {
         self.begin_batch(batch, grouper);
-        dispatch!(Level::new(), simd => self.slide_window(simd, batch, grouper, table))
+        self.move_unqueued_touches::<true>(batch, grouper, table);
+        let attributed = dispatch!(Level::new(), simd => self.slide_window(simd, batch, grouper, table));
+        self.move_unqueued_touches::<false>(batch, grouper, table);
+        attributed
+    }
+
+    /// Adds the common touches and those before them to the window, or removes the common ones and those after them.
+    #[inline]
+    fn move_unqueued_touches<const IS_ENTERING: bool>(
+        &mut self,
+        batch: ConversionBatch,
+        grouper: &mut Grouper,
+        table: &mut CreditTable,
+    ) {
+        let (Self { window, common_touches, .. }, conversions) = (self, batch.conversions);
+        if !common_touches.is_enabled() {
+            return;
+        }
+        for (class, (series, lookback)) in batch.iter_classes().enumerate() {
+            let Some(times) = common_touches.find_times(conversions, lookback, &UNBOUNDED_RANGE) else { continue };
+            let other_times = match IS_ENTERING {
+                true => conversions[0].get_window(lookback).start..times.start,
+                false => times.end..conversions[conversions.len() - 1].time() + 1,
+            };
+            series.for_each_chunk(&other_times, |chunk| {
+                window.move_touches::<IS_ENTERING>(grouper.read_groups(chunk), table);
+            });
+            let sums = common_touches.update_sums((class, series), (SumKind::Counts, None), times, grouper);
+            // One touch stands for all of its group.
+            sums.for_each_group(series, grouper, |group, _| {
+                window.move_touches::<IS_ENTERING>(Groups::new(&[group as u32], group + 1), table);
+            });
+        }
     }
 
     #[inline(always)]
@@ -134,7 +175,7 @@ impl Shapley {
         grouper: &mut Grouper,
         table: &mut CreditTable,
     ) -> FixedCredit {
-        let (Self { reader, classes, window }, mut attributed) = (self, FixedCredit::default());
+        let (Self { reader, classes, window, .. }, mut attributed) = (self, FixedCredit::default());
         let own_touches = OwnTouches::new(batch, 0..batch.tier.lookbacks.len());
         for conversion in batch.conversions {
             for ([entering, leaving], (series, lookback)) in classes.iter_mut().zip(batch.iter_classes()) {
@@ -171,8 +212,16 @@ impl Shapley {
         let (first, last) = (batch.conversions[0], batch.conversions[batch.conversions.len() - 1]);
         grow_to(&mut self.classes, batch.tier.lookbacks.len());
         for ([entering, leaving], (series, lookback)) in self.classes.iter_mut().zip(batch.iter_classes()) {
-            entering.unread_times = first.get_window(lookback).start..last.time() + 1;
-            entering.read_part(&mut (series, &mut self.reader, &mut *grouper));
+            let times = first.get_window(lookback).start..last.time() + 1;
+            let source = &mut (series, &mut self.reader, &mut *grouper);
+            if let Some(common_times) = self.common_touches.find_times(batch.conversions, lookback, &UNBOUNDED_RANGE) {
+                (leaving.unread_times, entering.unread_times) =
+                    (times.start..common_times.start, common_times.end..times.end);
+                [leaving, entering].into_iter().for_each(|queue| queue.read_part(source));
+                continue;
+            }
+            entering.unread_times = times;
+            entering.read_part(source);
             leaving.part.copy_from(&entering.part);
             (leaving.removed_count, leaving.unread_times) = (0, entering.unread_times.clone());
         }
@@ -181,6 +230,7 @@ impl Shapley {
     pub fn memory_bytes(&self) -> usize {
         self.classes.iter().flatten().map(|queue| queue.part.memory_bytes()).sum::<usize>()
             + self.reader.memory_bytes()
+            + self.common_touches.memory_bytes()
             + get_heap_bytes(&self.window.touch_counts)
             + self.window.moved_groups.memory_bytes()
     }

@@ -10,12 +10,13 @@ use userseq_model::query::{Attribution, UNBOUNDED_RANGE};
 use userseq_model::{DECIMAL_SCALE, Timestamp};
 
 use super::super::grow_to;
+use super::common_touches::{CommonTouches, SumKind};
 use super::credit::{FixedCredit, Rate};
 use super::credit_table::CreditTable;
 use super::decay::{Decay, UNIT_WEIGHT, to_fixed_weight};
 use super::outer_touches::OuterTouches;
 use super::own_touches::OwnTouches;
-use super::passes::ClassPasses;
+use super::passes::{ClassPasses, CompensatedSum};
 use super::tier::{Conversion, ConversionBatch};
 use super::windows::Windows;
 use crate::control::get_heap_bytes;
@@ -30,9 +31,10 @@ pub(super) struct Weighting {
     /// `None` weighs all alike.
     pub decay: Option<Decay>,
     pub times: Range<Timestamp>,
+    pub sum_kind: SumKind,
 }
 
-const EQUAL: &Weighting = &Weighting { decay: None, times: UNBOUNDED_RANGE };
+const EQUAL: &Weighting = &Weighting { decay: None, times: UNBOUNDED_RANGE, sum_kind: SumKind::Counts };
 
 #[derive(Clone)]
 pub(super) struct Shares {
@@ -49,7 +51,9 @@ pub(super) struct Shares {
 /// Runs the passes over all classes of a tier.
 #[derive(Clone, Default)]
 struct TierPasses {
-    classes: Vec<ClassPasses>,
+    /// Per class: the passes over all touches, or over those before and after the common ones.
+    classes: Vec<[ClassPasses; 2]>,
+    common_touches: CommonTouches,
     /// Whether a conversion can match a touch's matcher. It must not serve itself, so the touches at its own time are
     /// then left out of the passes and handled in fixed point.
     has_own_touches: bool,
@@ -80,14 +84,23 @@ impl Shares {
         }
     }
 
+    pub fn get_common_touches(&mut self) -> &mut CommonTouches {
+        &mut self.passes.common_touches
+    }
+
     /// Returns the total weight of each conversion's touches. One that is set to 0 gives no credit.
     pub fn sum_weights(&mut self, batch: ConversionBatch, weighting: &Weighting, grouper: &mut Grouper) -> &mut [i128] {
         self.weight_sums.clear();
         let (sums, passes) = (grow_to(&mut self.weight_sums, batch.conversions.len()), &mut self.passes);
         grow_to(&mut passes.classes, batch.tier.lookbacks.len());
-        passes.touch_count = (passes.iter_classes(batch, weighting))
-            .map(|(class, series, windows)| class.sum_weights((series, &windows), weighting.decay, grouper, sums))
-            .sum();
+        let mut touch_count = 0;
+        passes.for_each_class(batch, weighting, |class, touches| {
+            touch_count += class.sum_weights(touches, weighting.decay, grouper, sums);
+        });
+        passes.touch_count = touch_count;
+        if passes.common_touches.is_enabled() {
+            passes.add_common_weights(batch, weighting, grouper, sums);
+        }
         if passes.has_own_touches {
             passes.add_tied_weights(batch, weighting, grouper, sums);
         }
@@ -163,7 +176,9 @@ impl Shares {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.passes.classes.iter().chain(&self.passes.tied_classes).map(ClassPasses::memory_bytes).sum::<usize>()
+        let classes = self.passes.classes.iter().flatten().chain(&self.passes.tied_classes);
+        classes.map(ClassPasses::memory_bytes).sum::<usize>()
+            + self.passes.common_touches.memory_bytes()
             + get_heap_bytes(&self.passes.tied_counts)
             + get_heap_bytes(&self.passes.tied_credits)
             + get_heap_bytes(&self.weight_sums)
@@ -172,16 +187,67 @@ impl Shares {
 }
 
 impl TierPasses {
+    /// Visits the passes of each class, with windows that leave out the common touches.
     #[inline]
-    fn iter_classes<'a>(
+    fn for_each_class(
         &mut self,
-        batch: ConversionBatch<'a>,
+        batch: ConversionBatch,
         weighting: &Weighting,
-    ) -> impl Iterator<Item = (&mut ClassPasses, Series<'a>, Windows<'a>)> {
-        let (conversions, includes_end) = (batch.conversions, !self.has_own_touches);
-        self.classes.iter_mut().zip(batch.iter_classes()).map(move |(class, (series, lookback))| {
-            (class, series, Windows { conversions, lookback, includes_end, times: weighting.times.clone() })
-        })
+        mut visit: impl FnMut(&mut ClassPasses, (Series, &Windows)),
+    ) {
+        let (conversions, includes_end, times) = (batch.conversions, !self.has_own_touches, &weighting.times);
+        for (class, (series, lookback)) in self.classes.iter_mut().zip(batch.iter_classes()) {
+            let (parts, part_count) = match self.common_touches.find_times(conversions, lookback, times) {
+                Some(common_times) => ([times.start..common_times.start, common_times.end..times.end], 2),
+                None => ([times.clone(), 0..0], 1),
+            };
+            for (passes, times) in class[..part_count].iter_mut().zip(parts) {
+                visit(passes, (series, &Windows { conversions, lookback, includes_end, times }));
+            }
+        }
+    }
+
+    /// Adds the weight of the common touches to each of `sums`.
+    #[inline(never)]
+    fn add_common_weights(
+        &mut self,
+        batch: ConversionBatch,
+        weighting: &Weighting,
+        grouper: &Grouper,
+        sums: &mut [i128],
+    ) {
+        let Weighting { decay, times, sum_kind } = weighting;
+        for (class, (series, lookback)) in batch.iter_classes().enumerate() {
+            let Some(times) = self.common_touches.find_times(batch.conversions, lookback, times) else { continue };
+            let (count, weight) =
+                self.common_touches.update_sums((class, series), (*sum_kind, *decay), times, grouper).get_total();
+            let fixed_weight = if decay.is_some() && count > 0 { to_fixed_weight(weight) } else { count as i128 };
+            sums.iter_mut().for_each(|sum| *sum += fixed_weight);
+        }
+    }
+
+    /// Gives the common touches, which serve all conversions, their part of [`Self::add_credits`].
+    #[inline(never)]
+    fn add_common_credits(
+        &self,
+        batch: ConversionBatch,
+        weighting: &Weighting,
+        (get_rate, fixed_rate_sums): (impl Fn(usize) -> Rate, &[FixedCredit]),
+        grouper: &mut Grouper,
+        table: &mut CreditTable,
+    ) {
+        let (indexes, mut rate_sum) = (0..batch.conversions.len(), CompensatedSum::default());
+        let rate = indexes.clone().fold([0.0; 2], |_, index| rate_sum.add(get_rate(index)));
+        let touch_credit = join_rate(fixed_rate_sums, indexes, rate);
+        for (class, (series, lookback)) in batch.iter_classes().enumerate() {
+            if self.common_touches.find_times(batch.conversions, lookback, &weighting.times).is_some() {
+                let sums = self.common_touches.get_sums(class, weighting.sum_kind);
+                sums.for_each_group(series, grouper, |group, (count, weight)| match weighting.decay {
+                    Some(_) => table.add_rounded(group, rate.map(|rate| rate * weight)),
+                    None => table.add(group, touch_credit.repeat(count)),
+                });
+            }
+        }
     }
 
     /// Adds to `sums` the weights of the other touches at each conversion's own time, and sets `tied_counts` to their
@@ -222,8 +288,8 @@ impl TierPasses {
         table: &mut CreditTable,
     ) {
         let (decay, is_narrow) = (weighting.decay, self.touch_count <= MAX_NARROW_TOUCHES * batch.conversions.len());
-        for (class, series, windows) in self.iter_classes(batch, weighting) {
-            class.sum_rates((series, &windows), decay, grouper, &get_rate, |touches, slab, rates| {
+        self.for_each_class(batch, weighting, |class, class_touches| {
+            class.sum_rates(class_touches, decay, grouper, &get_rate, |touches, slab, rates| {
                 if decay.is_some() {
                     return table.add_weighted(touches, rates, is_narrow);
                 }
@@ -233,6 +299,9 @@ impl TierPasses {
                     table.add_equal(Groups::new(groups, touches.group_count), credit);
                 }
             });
+        });
+        if self.common_touches.is_enabled() {
+            self.add_common_credits(batch, weighting, (&get_rate, fixed_rate_sums), grouper, table);
         }
         if self.has_own_touches && self.tied_counts.iter().any(|count| *count > 0) {
             let get_credit = |index: usize| {

@@ -6,6 +6,7 @@
 
 use userseq_model::Timestamp;
 
+use super::common_touches::SumKind;
 use super::credit::FixedCredit;
 use super::credit_table::CreditTable;
 use super::decay::{Decay, UNIT_WEIGHT};
@@ -47,7 +48,8 @@ impl TimeDecay {
         let Self { half_life, deferred, epoch } = self;
         let [epoch_length, read_length] =
             [EPOCH_HALF_LIVES, READ_HALF_LIVES].map(|count| half_life.saturating_mul(count));
-        let get_weighting = |reference_time: Timestamp| Weighting {
+        let get_weighting = |reference_time: Timestamp, sum_kind| Weighting {
+            sum_kind,
             decay: Some(Decay::new(*half_life, reference_time)),
             times: reference_time.saturating_sub(read_length)..reference_time + 1,
         };
@@ -58,7 +60,7 @@ impl TimeDecay {
         while let Some(first) = remaining.first() {
             let len = remaining.partition_point(|conversion| conversion.time() - first.time() <= epoch_length);
             let batch = ConversionBatch { conversions: &remaining[..len], ..batch };
-            let weighting = &get_weighting(remaining[len - 1].time());
+            let weighting = &get_weighting(remaining[len - 1].time(), SumKind::Weights);
             for (conversion, sum) in batch.conversions.iter().zip(shares.sum_weights(batch, weighting, grouper)) {
                 if (*sum < MIN_WEIGHT_SUM || is_large(conversion)) && (std::mem::take(sum) > 0 || !reads_whole_windows)
                 {
@@ -76,7 +78,8 @@ impl TimeDecay {
             reserve_exact_charged(epoch, entries.len());
             epoch.splice(.., entries.iter().map(|(_, conversion)| *conversion));
             let batch = ConversionBatch { conversions: epoch, ..batch };
-            let weighting = &get_weighting(entries.iter().fold(Timestamp::MIN, |max, (time, _)| max.max(*time)));
+            let reference_time = entries.iter().fold(Timestamp::MIN, |max, (time, _)| max.max(*time));
+            let weighting = &get_weighting(reference_time, SumKind::DeferredWeights);
             shares.sum_weights(batch, weighting, grouper);
             attributed += shares.share_by_weight(batch, weighting, grouper, table);
         }

@@ -5,7 +5,10 @@ use std::hint::select_unpredictable;
 use fearless_simd::prelude::*;
 use fearless_simd::{Level, dispatch, i64x8, mask32x16, mask64x8, u32x16};
 
-use super::{Column, EventList};
+use super::{Column, EventList, PADDING};
+
+/// Up to this many lists may each grow to the size of a merged one.
+const MAX_UNFITTED_LIST_COUNT: usize = 8;
 
 /// Collects *runs*, which are each sorted by time.
 #[derive(Clone, Default)]
@@ -66,6 +69,9 @@ impl Runs {
         while self.run_count > 1 {
             let count_events = |index: &usize| self.lists[*index].len() + self.lists[index + 1].len();
             let index = (0..self.run_count - 1).min_by_key(count_events).expect("there are two runs");
+            if self.lists.len() > MAX_UNFITTED_LIST_COUNT {
+                self.swap_best_fit(count_events(&index), output);
+            }
             self.merge_pair(index, output);
             std::mem::swap(&mut self.lists[index], output);
             self.lists[index + 1..self.run_count].rotate_left(1);
@@ -76,6 +82,21 @@ impl Runs {
             return output.pad_times();
         }
         std::mem::swap(&mut self.lists[0], output);
+    }
+
+    /// Gives `output` the smallest unused buffers for `len` events, or else the largest. Buffers circulate among the
+    /// runs, so each would otherwise grow to the size of the merged list.
+    fn swap_best_fit(&mut self, len: usize, output: &mut EventList) {
+        let rank_list = |list: &EventList| {
+            let capacity = list.times.get_padded().len().saturating_sub(PADDING);
+            (capacity < len, capacity.abs_diff(len))
+        };
+        let unused_lists = self.lists[self.run_count..].iter_mut();
+        if let Some(list) =
+            unused_lists.min_by_key(|list| rank_list(list)).filter(|it| rank_list(it) < rank_list(output))
+        {
+            std::mem::swap(list, output);
+        }
     }
 
     fn merge_pair(&mut self, index: usize, output: &mut EventList) {
@@ -106,5 +127,23 @@ impl Runs {
         self.lists.iter().map(EventList::memory_bytes).sum::<usize>()
             + self.ranks.memory_bytes()
             + self.origins.memory_bytes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repeated_merges_of_many_runs_keep_few_buffers_of_the_merged_size() {
+        let (mut runs, mut output, expected) = (Runs::default(), EventList::default(), Vec::from_iter(0..40_000));
+        for _ in 0..100 {
+            for first_time in 0..200 {
+                runs.select_run(first_time).times.extend_from_slice(&Vec::from_iter((first_time..40_000).step_by(200)));
+            }
+            runs.merge_into(&mut output);
+            assert_eq!(*output.times, expected);
+        }
+        assert!(runs.memory_bytes() <= 20 * size_of_val(&expected[..]), "{} bytes", runs.memory_bytes());
     }
 }

@@ -22,6 +22,9 @@ use crate::scan::users::sources::UnitSources;
 use crate::scan::{BatchScanner, Plan, User, UserSet};
 use crate::{ScanControl, ScanError};
 
+/// About the most that a part of a bot needs. More parts than fit the budget would make the scan start again on one thread.
+const PART_MEMORY_BYTES: usize = 200_000_000;
+
 /// Passes every user who passes the user filters to a clone of `empty_scanner`, and returns their sum.
 pub(crate) fn scan_users<S: BatchScanner>(
     pool: &Pool,
@@ -55,7 +58,9 @@ pub(crate) fn run_scanners<S: BatchScanner>(
         scanner.scan_set(unit.users.clone(), &|bytes| unit.scan.accounts[unit.thread_index].set_usage(bytes))?;
         Ok(scanner.memory_bytes())
     };
-    let max_part_count = if S::HAS_PARTS && !control.is_sequential() { pool.worker_count() } else { 1 };
+    let affordable_count = control.lock_reservation().pool().get_max_reservation_bytes() / PART_MEMORY_BYTES;
+    let max_part_count =
+        affordable_count.clamp(1, if S::HAS_PARTS && !control.is_sequential() { pool.worker_count() } else { 1 });
     run_units(pool, plan, control, UnitDivision::Whole { max_part_count, is_large }, |_| true, scan_unit)?;
     Ok(scanners.iter().filter_map(|scanner| scanner.lock().take()).collect())
 }

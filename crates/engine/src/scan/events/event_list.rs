@@ -9,6 +9,9 @@ use crate::scan::{EventRef, Series, SortedRuns};
 
 /// The rows of each piece that are listed at a time.
 const PART_ROWS: usize = 2048;
+/// More pieces than this divide their rows among them, down to a minimum for each.
+const MAX_FULL_PIECE_COUNT: usize = 128;
+const MIN_PART_ROWS: usize = 128;
 
 /// An event of a series that borrows nothing, so that buffers of them outlive a user.
 #[derive(Clone, Copy)]
@@ -37,8 +40,12 @@ impl Series<'_> {
     /// timestamp that has too many rows to list, which are usually empty.
     #[inline]
     pub fn split_off_part(self, times: &mut Range<Timestamp>) -> [Range<Timestamp>; 2] {
-        let limits = self.pieces.iter().filter(|piece| piece.rows().len() > PART_ROWS).filter_map(|piece| {
-            let row = piece.seek(times.start) + PART_ROWS;
+        let row_count = match self.pieces.len() {
+            ..=MAX_FULL_PIECE_COUNT => PART_ROWS,
+            piece_count => (MAX_FULL_PIECE_COUNT * PART_ROWS / piece_count).max(MIN_PART_ROWS),
+        };
+        let limits = self.pieces.iter().filter(|piece| piece.rows().len() > row_count).filter_map(|piece| {
+            let row = piece.seek(times.start) + row_count;
             (row < piece.rows().end).then(|| piece.get_event(row).time + 1)
         });
         let (start, end) = (times.start, limits.fold(times.end, Timestamp::min));

@@ -79,6 +79,11 @@ impl Grouper {
         Self::new(plan, index..index + usize::from(plan.key.is_some()), false, bytes_per_group)
     }
 
+    /// Returns a new grouper by the same fields alone.
+    pub fn without_period(&self, bytes_per_group: usize) -> Self {
+        Self::new(&self.plan, self.fields.clone(), false, bytes_per_group)
+    }
+
     fn new(plan: &Arc<Plan>, fields: Range<usize>, has_period: bool, bytes_per_group: usize) -> Self {
         let max_group_count = (MAX_DIRECT_BYTES / bytes_per_group).min(plan.count_rows().max(MIN_DIRECT_GROUPS));
         let numbering = Numbering::new(plan, fields.clone(), has_period, max_group_count);
