@@ -144,7 +144,7 @@ impl Engine {
         };
         let outcome = catch_panic(|| build_projection(tasks, &inputs, definition, priority))?;
         tasks.control.lock_reservation().shrink_to(0);
-        self.trim_dictionaries();
+        self.trim_dictionaries(|max_bytes| dictionaries.trim(max_bytes));
         outcome
     }
 
@@ -158,12 +158,13 @@ impl Engine {
         self.projections.get_statistics()
     }
 
-    /// Drops the scan outputs that no round has used since the previous call, the projections of removed runs, and
-    /// those that queries have stopped using.
+    /// Drops the scan outputs that no round has used since the previous call, the dictionaries and projections of removed
+    /// runs, and the projections that queries have stopped using.
     pub fn evict_idle_outputs(&self) {
         self.projections.expire_projections();
         self.projections.collect_garbage();
         self.outputs.evict_idle_entries();
+        self.trim_dictionaries(|max_bytes| self.dictionaries.trim_all(max_bytes));
     }
 
     /// Aggregates the users of each snapshot that lie in its hash range. The ranges must be disjoint.
@@ -179,20 +180,21 @@ impl Engine {
         control.use_pool(&self.memory)?;
         let outcome = control.measure_cpu(|| catch_panic(|| self.answer_round(request, inputs, control))?);
         control.lock_reservation().shrink_to(0);
-        self.trim_dictionaries();
+        self.trim_dictionaries(|max_bytes| self.dictionaries.select_dataset(request.get_dataset_id()).trim(max_bytes));
         outcome
     }
 
-    fn trim_dictionaries(&self) {
+    /// Calls `trim` with the bytes that the dictionaries may keep, and reserves the bytes that it returns.
+    fn trim_dictionaries(&self, trim: impl FnOnce(usize) -> usize) {
         let mut memory = self.dictionary_memory.lock();
         let max_bytes =
             self.max_dictionary_bytes.min(memory.byte_count().saturating_add(self.memory.count_free_bytes()));
-        let byte_count = self.dictionaries.trim(max_bytes);
+        let byte_count = trim(max_bytes);
         memory.shrink_to(byte_count);
         match self.memory.reserve(byte_count - memory.byte_count()) {
             Ok(growth) => memory.merge(growth),
             Err(_) => {
-                let byte_count = self.dictionaries.trim(memory.byte_count());
+                let byte_count = self.dictionaries.trim_all(memory.byte_count());
                 memory.shrink_to(byte_count);
             }
         }

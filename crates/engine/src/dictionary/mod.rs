@@ -6,9 +6,10 @@
 mod code_map;
 mod strings;
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use indexmap::IndexMap;
 use parking_lot::Mutex;
 use userseq_model::query::{FIRST_DERIVED_INDEX, Field};
 use userseq_storage::{Run, StorageError};
@@ -19,7 +20,7 @@ pub(crate) use self::strings::{SharedDictionary, Strings};
 /// A dictionary is rebuilt when it has this many more entries than twice those of the live runs.
 const GARBAGE_ALLOWANCE: usize = 1 << 16;
 
-#[derive(Clone, PartialEq, Eq, Hash)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum PropertyKey {
     /// The index in the schema, which a rename keeps.
     Stored(usize),
@@ -27,8 +28,25 @@ enum PropertyKey {
     Derived(String),
 }
 
-/// By dataset and property; the least recently used first.
-type Dictionaries = IndexMap<(u64, PropertyKey), Arc<Mutex<PropertyDictionary>>>;
+/// The dataset and the property.
+type EntryKey = (u64, PropertyKey);
+type Entries = BTreeMap<EntryKey, Entry>;
+
+#[derive(Default)]
+struct Dictionaries {
+    entries: Entries,
+    /// The sum of their `byte_count`.
+    total_bytes: usize,
+    use_count: u64,
+}
+
+#[derive(Clone, Default)]
+struct Entry {
+    property: Arc<Mutex<PropertyDictionary>>,
+    /// As of the latest measurement. Only a scan of the dataset changes the size.
+    byte_count: usize,
+    last_use: u64,
+}
 
 pub(crate) struct DictionaryCache {
     properties: Arc<Mutex<Dictionaries>>,
@@ -76,26 +94,58 @@ impl DictionaryCache {
     }
 
     fn touch_property(&self, key: PropertyKey) -> Arc<Mutex<PropertyDictionary>> {
-        let (key, mut properties) = ((self.dataset_id, key), self.properties.lock());
-        let property = properties.shift_remove(&key).unwrap_or_default();
-        properties.entry(key).or_insert(property).clone()
+        let Dictionaries { entries, use_count, .. } = &mut *self.properties.lock();
+        let entry = entries.entry((self.dataset_id, key)).or_default();
+        *use_count += 1;
+        entry.last_use = *use_count;
+        entry.property.clone()
     }
 
-    /// Drops properties until the others take at most `max_byte_count` bytes, and returns what they take. The most
-    /// recently used ones that fit are kept, unless none of their runs is alive: every scan visits those that remain.
+    /// Measures the properties of this handle's dataset, and returns the bytes of all datasets. If those exceed
+    /// `max_byte_count`, it calls [`Self::trim_all`].
     pub fn trim(&self, max_byte_count: usize) -> usize {
-        let properties = Vec::from_iter(self.properties.lock().iter().map(|(key, it)| (key.clone(), it.clone())));
-        properties.into_iter().rev().fold(0, |kept_bytes, (key, property)| {
+        let keys = (self.dataset_id, PropertyKey::Stored(0))..;
+        let list_own = |entries: &Entries| {
+            Vec::from_iter(entries.range(keys).take_while(|(key, _)| key.0 == self.dataset_id).map(copy_entry))
+        };
+        let entries = list_own(&self.properties.lock().entries);
+        match self.retain_entries(entries, usize::MAX) {
+            byte_count if byte_count <= max_byte_count => byte_count,
+            _ => self.trim_all(max_byte_count),
+        }
+    }
+
+    /// Drops properties of any dataset until the others take at most `max_byte_count` bytes, and returns what they take.
+    /// The most recently used ones that fit are kept.
+    pub fn trim_all(&self, max_byte_count: usize) -> usize {
+        let mut entries = Vec::from_iter(self.properties.lock().entries.iter().map(copy_entry));
+        entries.sort_unstable_by_key(|(_, entry)| Reverse(entry.last_use));
+        self.retain_entries(entries, max_byte_count)
+    }
+
+    /// Keeps the first of `entries` that fit `max_byte_count`, unless none of their runs is alive. Returns the bytes of
+    /// the whole cache.
+    fn retain_entries(&self, entries: Vec<(EntryKey, Entry)>, max_byte_count: usize) -> usize {
+        let mut kept_bytes = 0;
+        for (key, Entry { property, .. }) in entries {
             // A scan that is about to translate its runs has a third reference.
             let is_used = Arc::strong_count(&property) > 2 || property.lock().has_live_run();
-            let total_bytes = kept_bytes + property.lock().memory_bytes();
-            if is_used && total_bytes <= max_byte_count {
-                return total_bytes;
+            let byte_count = property.lock().memory_bytes();
+            let Dictionaries { entries, total_bytes, .. } = &mut *self.properties.lock();
+            let Some(entry) = entries.get_mut(&key) else { continue };
+            *total_bytes -= std::mem::replace(&mut entry.byte_count, byte_count);
+            if is_used && kept_bytes + byte_count <= max_byte_count {
+                (kept_bytes, *total_bytes) = (kept_bytes + byte_count, *total_bytes + byte_count);
+            } else {
+                entries.remove(&key);
             }
-            self.properties.lock().shift_remove(&key);
-            kept_bytes
-        })
+        }
+        self.properties.lock().total_bytes
     }
+}
+
+fn copy_entry((key, entry): (&EntryKey, &Entry)) -> (EntryKey, Entry) {
+    (key.clone(), entry.clone())
 }
 
 impl PropertyDictionary {
@@ -145,7 +195,11 @@ mod tests {
         let mut properties =
             Vec::from_iter((0..3).map(|id| cache.select_dataset(id).touch_property(PropertyKey::Stored(0))));
         properties.truncate(1);
-        cache.trim(usize::MAX);
-        assert!(cache.properties.lock().keys().map(|(dataset_id, _)| *dataset_id).eq([0]));
+        let list_datasets = || Vec::from_iter(cache.properties.lock().entries.keys().map(|key| key.0));
+        // A scan visits only its own dataset.
+        cache.select_dataset(1).trim(usize::MAX);
+        assert_eq!(list_datasets(), [0, 2]);
+        cache.trim_all(usize::MAX);
+        assert_eq!(list_datasets(), [0]);
     }
 }
