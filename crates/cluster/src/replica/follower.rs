@@ -6,12 +6,13 @@ use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use userseq_catalog::{CatalogState, Commit, Dataset, DatasetId, Deletion, LoadId, Replacement, Sequence};
+use userseq_catalog::{CatalogState, Commit, Dataset, DatasetId, LoadId, Replacement, Sequence};
 use userseq_model::{DeletionFilter, HashRange, Result};
 use userseq_runtime::JobPriority;
 use userseq_storage::{MergeInput, PreparedLoad, StorageError};
 
 use super::Replicas;
+use super::deletion_runs::DeletionRuns;
 use super::maintenance::Maintenance;
 use super::state::{Interruption, OpenStore, Replica, ReplicaKey};
 use super::store_queue::StoreQueue;
@@ -55,6 +56,7 @@ pub(super) struct Follower {
     queue: StoreQueue,
     /// The snapshot that was published when the node started.
     initial_sequence: OnceLock<Sequence>,
+    deletion_runs: DeletionRuns,
 }
 
 impl Follower {
@@ -67,6 +69,7 @@ impl Follower {
             maintenance,
             queue: StoreQueue::new(2 * context.config.get_job_limit(), context.config.get_job_limit()),
             initial_sequence: OnceLock::new(),
+            deletion_runs: DeletionRuns::default(),
         }
     }
 
@@ -81,7 +84,7 @@ impl Follower {
                 return std::future::pending().await;
             };
             history_check?;
-            match plan_action(&state, &self.context.config, replica, store.applied_sequence())? {
+            match plan_action(&state, &self.context.config, &self.deletion_runs, replica, store.applied_sequence())? {
                 Some(Action::Skip { sequence }) => {
                     let epoch_hash = state.epochs.get(&sequence).map(|epoch| epoch.hash);
                     let skip = move |store: &OpenStore| {
@@ -280,6 +283,7 @@ fn read_state_and_check_history(
 fn plan_action(
     state: &CatalogState,
     config: &NodeConfig,
+    deletion_runs: &DeletionRuns,
     replica: &Replica,
     applied_sequence: Sequence,
 ) -> Result<Option<Action>, Interruption> {
@@ -293,10 +297,15 @@ fn plan_action(
     if applied_sequence < state.log_floor {
         return Err(Interruption::BelowLogFloor { applied_sequence, log_floor: state.log_floor });
     }
-    let is_unrelated = |commit: Commit| match commit {
+    let mut deletion_count = 0;
+    let mut is_unrelated = |commit: Commit| match commit {
         Commit::Segment(segment) => get_dataset_id(segment) != dataset_id,
         Commit::Load(load) => load.dataset_id != dataset_id,
-        Commit::Deletion(deletion) => deletion.dataset_id != dataset_id,
+        // `plan_deletions` skips a long run without a walk.
+        Commit::Deletion(deletion) => {
+            deletion_count += 1;
+            deletion.dataset_id != dataset_id && deletion_count <= MAX_DELETIONS_PER_JOB
+        }
         Commit::Gap(_) => false,
     };
     let unrelated_epochs = state.iter_epochs(applied_sequence).take_while(|epoch| {
@@ -325,7 +334,7 @@ fn plan_action(
             Some(replacement) => Action::LostReplacement { sequence, replacement },
             None => Action::Skip { sequence },
         }),
-        Commit::Deletion(_) => Some(plan_deletions(state, dataset_id, applied_sequence)),
+        Commit::Deletion(_) => Some(plan_deletions(state, deletion_runs, dataset_id, applied_sequence)),
         Commit::Segment(segment) if get_dataset_id(segment) == dataset_id => None,
         Commit::Load(_) | Commit::Segment(_) | Commit::Gap(_) => Some(Action::Skip { sequence }),
     })
@@ -333,17 +342,17 @@ fn plan_action(
 
 /// Returns one action for the consecutive deletions that follow `applied_sequence` in its epoch. An erasure commits once
 /// for each user table, so a job for each commit in each store would cost the square of the tables.
-fn plan_deletions(state: &CatalogState, dataset_id: DatasetId, applied_sequence: Sequence) -> Action {
-    let epoch_sequence = state.iter_epochs(applied_sequence).next().map_or(applied_sequence, |epoch| epoch.sequence);
-    let (mut sequence, mut filters) = (applied_sequence, Vec::new());
-    for (next_sequence, commit) in state.iter_commits(applied_sequence, epoch_sequence) {
-        let Commit::Deletion(Deletion { dataset_id: id, filter, .. }) = commit else { break };
-        sequence = next_sequence;
-        filters.extend(filter.as_ref().filter(|_| *id == dataset_id).map(|filter| (sequence, filter.clone())));
-        if filters.len() == MAX_DELETIONS_PER_JOB {
-            break;
-        }
-    }
+fn plan_deletions(
+    state: &CatalogState,
+    runs: &DeletionRuns,
+    dataset_id: DatasetId,
+    applied_sequence: Sequence,
+) -> Action {
+    let run = runs.find_run(state, applied_sequence);
+    let find_filter = |sequence| Some((sequence, state.deletions[&sequence].filter.clone()?));
+    let filters = run.iter_sequences(dataset_id, applied_sequence).filter_map(find_filter);
+    let filters = Vec::from_iter(filters.take(MAX_DELETIONS_PER_JOB));
+    let sequence = filters.get(MAX_DELETIONS_PER_JOB - 1).map_or(run.sequences.end, |(sequence, _)| *sequence);
     if filters.is_empty() { Action::Skip { sequence } } else { Action::Deletions { sequence, filters } }
 }
 
@@ -386,7 +395,9 @@ mod tests {
         let epoch =
             Epoch { previous_sequence: Sequence::ZERO, previous_hash: 0, sequence: Sequence(6), hash: 1, watermark: 0 };
         state.epochs.insert(epoch.sequence, epoch);
-        let Action::Deletions { sequence, filters } = plan_deletions(&state, dataset_ids[0], Sequence::ZERO) else {
+        let runs = &DeletionRuns::default();
+        let Action::Deletions { sequence, filters } = plan_deletions(&state, runs, dataset_ids[0], Sequence::ZERO)
+        else {
             panic!("the dataset has deletions");
         };
         assert_eq!(
@@ -394,8 +405,12 @@ mod tests {
             (Sequence(6), vec![1, 3, 5])
         );
         assert!(matches!(
-            plan_deletions(&state, dataset_ids[2], Sequence::ZERO),
+            plan_deletions(&state, runs, dataset_ids[2], Sequence::ZERO),
             Action::Skip { sequence: Sequence(6) }
         ));
+        // All stores share one walk over the commits.
+        let run = runs.find_run(&state, Sequence(2));
+        assert_eq!(run.sequences, Sequence::ZERO..Sequence(6));
+        assert!(run.iter_sequences(dataset_ids[1], Sequence(2)).eq([4, 6].map(Sequence)));
     }
 }

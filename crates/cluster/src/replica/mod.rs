@@ -13,6 +13,7 @@
 
 mod active_loads;
 mod deficits;
+mod deletion_runs;
 mod directories;
 mod early_flush;
 mod event_types;
