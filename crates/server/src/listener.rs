@@ -29,8 +29,11 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
 const PING_INTERVAL: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-const STREAM_WINDOW_SIZE: u32 = 4 << 20;
-const CONNECTION_WINDOW_SIZE: u32 = 32 << 20;
+/// The HTTP/2 windows of a stream and of its connection.
+const NODE_WINDOW_SIZES: (u32, u32) = (4 << 20, 32 << 20);
+/// An upload that waits for memory fills the window of its stream. If those of one client filled that of the connection,
+/// the upload that has the memory could not finish.
+const CLIENT_WINDOW_SIZES: (u32, u32) = (1 << 20, 256 << 20);
 /// All calls from one peer share a connection, and long ones must not keep short ones waiting for a stream.
 const MAX_CONCURRENT_STREAMS: u32 = 16_384;
 /// The first byte that a TLS client sends.
@@ -196,14 +199,16 @@ async fn serve_connection(
     slot: Option<ConnectionSlot>,
     router: Router,
 ) -> Result<(), ConnectionError> {
+    let (stream_window_size, connection_window_size) =
+        if slot.is_some() { CLIENT_WINDOW_SIZES } else { NODE_WINDOW_SIZES };
     let mut builder = Builder::new(TokioExecutor::new());
     builder.http1().timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT);
     builder
         .http2()
         .timer(TokioTimer::new())
         .keep_alive_interval(PING_INTERVAL)
-        .initial_stream_window_size(STREAM_WINDOW_SIZE)
-        .initial_connection_window_size(CONNECTION_WINDOW_SIZE)
+        .initial_stream_window_size(stream_window_size)
+        .initial_connection_window_size(connection_window_size)
         .max_concurrent_streams(MAX_CONCURRENT_STREAMS)
         // Cancelled queries and hedged requests reset their streams, possibly many at once.
         .max_pending_accept_reset_streams(MAX_CONCURRENT_STREAMS as usize);
