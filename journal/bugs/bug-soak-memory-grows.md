@@ -20,7 +20,7 @@ Soaks of three optimized nodes without `--memory-limit`, on cores that other pro
 | Anonymous memory of one node after 10, 20 and 30 minutes | about 770, 850 and 950 MB, with up to 220 threads |
 | The same with `MIMALLOC_PURGE_DELAY=0 MIMALLOC_ALLOW_THP=0` | about 430, 510 and 550 MB |
 | Three minutes after their clients were paused | 363 and 286 MB, with 30 threads. In the second, the allocator's pages had about 76 MB in use. |
-| Live heap in a third soak, by `MIMALLOC_PROFILE`, from its fifth minute to its eighteenth | 89 to 145 MB, without a trend |
+| Live heap in a third soak, by `MIMALLOC_PROFILE`, from its fifth minute to its eighteenth | 89 to 145 MB, without a trend. Its anonymous memory, with the profiler's, still rose from 808 to 1,159 MB, and failed the check. |
 
 The live heap grows for the five minutes that snapshots are kept, mostly by the derived columns of their runs. The rest is the allocator's: the pages of the threads that a backlog starts, and pages
 that few objects keep. A node returns part of that when it nears its limit, which these never did. The profile is sampled and varies by a third, so it cannot exclude a leak of about 2 MB a minute. Of its

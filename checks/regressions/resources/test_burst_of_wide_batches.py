@@ -12,7 +12,6 @@ import pytest
 
 from support.harness import Cluster
 
-OPEN_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="the admitted batches need more than the limit")
 LIMIT_BYTES = 400_000_000
 BATCH_COUNT = 12
 ROW_COUNT = 40_000
@@ -34,7 +33,7 @@ def encode_batch(batch_index):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=OPEN_BUG), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_wide_batches_stay_within_limit(has_trigger):
     """Steps, three times: send 12 batches of 44 columns. The trigger is that they are sent at once."""
     bodies, headers = list(map(encode_batch, range(BATCH_COUNT))), {"Content-Type": "application/vnd.apache.parquet"}

@@ -200,6 +200,8 @@ pub struct Settings {
     /// The tables that all readers together may have. Each costs every node a store for each of its partitions, which
     /// delays snapshots and erasures (`journal/tables.md`).
     pub max_reader_table_count: usize,
+    /// Returns the bytes by which the process can grow within its memory limit, once its column cache has shrunk.
+    pub read_free_bytes: fn() -> usize,
     /// The size of the requests that copy a file.
     pub download_chunk_bytes: usize,
     /// The approximate number of events that an export reads per request.
@@ -239,6 +241,7 @@ impl Default for Settings {
             purge_events_per_second: 100_000,
             repair_bytes_per_second: 1_000_000_000,
             max_reader_table_count: 1_000,
+            read_free_bytes: || usize::MAX,
             download_chunk_bytes: 2 << 20,
             export_page_event_count: 1 << 20,
             min_divided_event_count: 8_000_000,

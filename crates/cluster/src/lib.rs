@@ -50,5 +50,5 @@ pub use node::{BatchKey, CommitReceipt, Node};
 pub use query::{Answer, Usage};
 pub use status::{ClusterStatus, NodeStatus};
 pub use tables::TableDefinition;
-pub use userseq_engine::{Evictor, MemoryPool};
+pub use userseq_engine::{Evictor, MemoryPool, Reservation};
 pub use widening::NewColumns;

@@ -9,18 +9,26 @@ use crate::{Error, Result};
 
 /// Bodies of up to this fraction of the budget may exceed it by the same fraction, so large ones cannot starve a feed.
 const SMALL_BODY_DIVISOR: u64 = 8;
+/// Bodies of up to this fraction of the budget are decoded even if the process has no free memory.
+const TINY_BODY_DIVISOR: u64 = 64;
 
 /// The memory that all decoded bodies of a process share. Clones share it too.
 #[derive(Clone, Debug)]
 pub struct BodyBudget {
     max_bytes: u64,
     reserved_bytes: Arc<Mutex<u64>>,
+    read_free_bytes: fn() -> usize,
 }
 
 impl BodyBudget {
     /// Returns a budget of `max_bytes`, all of which one body may take.
     pub fn new(max_bytes: u64) -> Self {
-        Self { max_bytes, reserved_bytes: Arc::default() }
+        Self { max_bytes, reserved_bytes: Arc::default(), read_free_bytes: || usize::MAX }
+    }
+
+    /// Admits a body beside others only while `read_free_bytes` says that the process can grow by what they all need.
+    pub fn with_free_memory(self, read_free_bytes: fn() -> usize) -> Self {
+        Self { read_free_bytes, ..self }
     }
 
     pub(crate) fn create_reservation(&self) -> BodyReservation {
@@ -52,6 +60,11 @@ impl BodyReservation {
         if excess_bytes > if byte_count <= small_body_bytes { small_body_bytes } else { 0 } {
             return Err(Error::Overloaded);
         }
+        // The copies of a body that are encoded and applied do not exist yet, and take about as much as it has reserved.
+        let needs_free_memory = *reserved_bytes > 0 && byte_count > max_bytes / TINY_BODY_DIVISOR;
+        if needs_free_memory && *reserved_bytes + byte_count > (self.budget.read_free_bytes)() as u64 {
+            return Err(Error::Overloaded);
+        }
         (*reserved_bytes, self.byte_count) = (*reserved_bytes + byte_count, byte_count);
         Ok(())
     }
@@ -60,5 +73,22 @@ impl BodyReservation {
 impl Drop for BodyReservation {
     fn drop(&mut self) {
         *self.budget.reserved_bytes.lock() -= self.byte_count;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_sole_or_tiny_body_may_exceed_the_free_memory() {
+        let budget = BodyBudget::new(6_400).with_free_memory(|| 1_000);
+        let [mut first, mut second] = [(); 2].map(|()| budget.create_reservation());
+        first.grow(600).unwrap();
+        second.grow(400).unwrap();
+        assert!(matches!(second.grow(1), Err(Error::Overloaded)));
+        first.grow(5_000).unwrap();
+        second.grow(100).unwrap();
+        assert!(matches!(second.grow(1), Err(Error::Overloaded)));
     }
 }

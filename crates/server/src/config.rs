@@ -31,6 +31,8 @@ pub struct NodeConfig {
     pub sharing_node_count: NonZeroU64,
     /// Makes the process's allocator return its free memory to the system.
     pub release_free_memory: fn(),
+    /// Sets whether that allocator returns memory as soon as it is freed.
+    pub set_eager_release: fn(bool),
     /// The bytes per second at which the node copies data from its peers. `None` selects the default.
     pub repair_rate: Option<u64>,
     /// The tables that all tokens without the role `write` may have together. `None` selects the default.
@@ -64,6 +66,7 @@ impl NodeConfig {
             memory_limit: None,
             sharing_node_count: NonZeroU64::MIN,
             release_free_memory: || (),
+            set_eager_release: |_| (),
             repair_rate: None,
             max_reader_table_count: None,
             snapshot_retention: None,

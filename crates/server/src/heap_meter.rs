@@ -29,6 +29,8 @@ pub struct HeapMeter {
     waiting_bytes: AtomicUsize,
     /// An allocation beyond it waits for the governor.
     threshold_bytes: AtomicUsize,
+    /// The `allocated_bytes` at which the process would reach its limit, although the cache had shrunk to its minimum.
+    max_bytes: AtomicUsize,
     /// The measurements that the governor has finished.
     measurement_count: AtomicU64,
     governor: OnceLock<Thread>,
@@ -40,6 +42,7 @@ impl HeapMeter {
             allocated_bytes: AtomicUsize::new(0),
             waiting_bytes: AtomicUsize::new(0),
             threshold_bytes: AtomicUsize::new(usize::MAX),
+            max_bytes: AtomicUsize::new(usize::MAX),
             measurement_count: AtomicU64::new(0),
             governor: OnceLock::new(),
         }
@@ -87,6 +90,15 @@ impl HeapMeter {
 
     pub(crate) fn get_allocated_bytes(&self) -> usize {
         self.allocated_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Returns the bytes that can still be allocated within the limit, counting what the cache would give up.
+    pub(crate) fn get_free_bytes(&self) -> usize {
+        self.max_bytes.load(Ordering::Relaxed).saturating_sub(self.get_allocated_bytes())
+    }
+
+    pub(crate) fn set_max_bytes(&self, max_bytes: usize) {
+        self.max_bytes.store(max_bytes, Ordering::Relaxed);
     }
 
     /// Returns the size of the allocations that wait, and so are not resident yet.

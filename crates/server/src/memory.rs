@@ -33,6 +33,9 @@ const UNMEASURED_HEADROOM_DIVISOR: u64 = 4;
 const RECOVERY_DIVISOR: u64 = 1024;
 /// Evictions that are closer together than this have one cause.
 const SHORTAGE_PERIOD: Duration = Duration::from_secs(10);
+/// With less free memory than this many headrooms, counting the cache, the allocator keeps none for reuse. It would reuse
+/// little of that in a burst, which could then exceed the limit between two measurements.
+const LOW_MEMORY_HEADROOM_COUNT: u64 = 2;
 /// The cache keeps this fraction of the limit in any case.
 const MIN_CACHE_DIVISOR: u64 = 8;
 
@@ -75,15 +78,18 @@ pub(crate) fn start_column_cache(limit_bytes: u64, thread_count: usize, config: 
     let mut governor = CacheGovernor {
         uses_page_cache: config.memory_limit.is_none(),
         release_free_memory: config.release_free_memory,
+        set_eager_release: config.set_eager_release,
         ..CacheGovernor::new(limit_bytes, thread_count)
     };
     thread::spawn(move || {
         HEAP_METER.register_governor();
         // A measurement fails while the process has no free descriptor, and the next one makes up for that.
         while let Some(room_bytes) = weak_cache.upgrade().map(|cache| governor.resize_cache(&cache).unwrap_or(0)) {
+            HEAP_METER.set_max_bytes(governor.max_bytes);
             HEAP_METER.set_threshold(governor.threshold_bytes);
             thread::park_timeout(Duration::from_millis((room_bytes / GROWTH_BYTES_PER_MILLISECOND).clamp(20, 1000)));
         }
+        HEAP_METER.set_max_bytes(usize::MAX);
         HEAP_METER.set_threshold(usize::MAX);
     });
     cache
@@ -94,12 +100,17 @@ struct CacheGovernor {
     thread_count: usize,
     uses_page_cache: bool,
     release_free_memory: fn(),
+    set_eager_release: fn(bool),
+    /// When the free memory was last too little for a burst, unless that is over [`SHORTAGE_PERIOD`] ago.
+    low_memory_time: Option<Instant>,
     /// When the cache last had to shrink, and the size that it may regain: what fitted before that shortage began.
     last_shortage: Option<(Instant, u64)>,
     /// As of the previous measurement.
     displaced_bytes: u64,
     /// The large allocations beyond which [`HEAP_METER`] delays another.
     threshold_bytes: usize,
+    /// The large allocations beyond which the budgets of bodies and queries admit no concurrent request.
+    max_bytes: usize,
 }
 
 impl CacheGovernor {
@@ -109,9 +120,12 @@ impl CacheGovernor {
             thread_count,
             uses_page_cache: false,
             release_free_memory: || (),
+            set_eager_release: |_| (),
+            low_memory_time: None,
             last_shortage: None,
             displaced_bytes: 0,
             threshold_bytes: usize::MAX,
+            max_bytes: usize::MAX,
         }
     }
 
@@ -137,8 +151,8 @@ impl CacheGovernor {
         Ok(room_bytes - self.get_tolerance_bytes())
     }
 
-    /// Sets the capacity of `cache` and `threshold_bytes`. Returns the bytes by which the process may then grow before the
-    /// cache must shrink.
+    /// Sets the capacity of `cache`, `threshold_bytes` and `max_bytes`. Returns the bytes by which the process may then grow
+    /// before the cache must shrink.
     fn resize_cache(&mut self, cache: &ColumnCache) -> io::Result<u64> {
         let (tolerance_bytes, mut allocated_bytes) = (self.get_tolerance_bytes(), HEAP_METER.get_allocated_bytes());
         let waiting_bytes = HEAP_METER.get_waiting_bytes().min(self.limit_bytes as usize) as i64;
@@ -149,7 +163,11 @@ impl CacheGovernor {
             (self.release_free_memory)();
             margin_bytes = self.read_margin_bytes()? - waiting_bytes;
         }
-        let capacity_bytes = self.choose_capacity(cache.get_statistics(), margin_bytes, Instant::now());
+        let statistics = cache.get_statistics();
+        let free_bytes = self.count_free_bytes(statistics.byte_count, margin_bytes);
+        self.max_bytes = allocated_bytes.saturating_add_signed(free_bytes as isize);
+        self.choose_release(free_bytes, Instant::now());
+        let capacity_bytes = self.choose_capacity(statistics, margin_bytes, Instant::now());
         cache.set_capacity(capacity_bytes as usize);
         if margin_bytes < -tolerance_bytes {
             (self.release_free_memory)();
@@ -162,6 +180,27 @@ impl CacheGovernor {
             self.threshold_bytes = allocated_bytes.saturating_add(unmeasured_bytes as usize);
         }
         Ok(room_bytes)
+    }
+
+    /// Returns the bytes by which the process can grow if a cache of `cached_bytes` shrinks to its minimum. They include half
+    /// of the headroom, so that the allocator has returned its free memory before a request is refused.
+    fn count_free_bytes(&self, cached_bytes: usize, margin_bytes: i64) -> i64 {
+        let evictable_bytes = (cached_bytes as u64).saturating_sub(self.limit_bytes / MIN_CACHE_DIVISOR);
+        margin_bytes + self.get_tolerance_bytes() + (evictable_bytes + self.get_headroom_bytes() / 2) as i64
+    }
+
+    /// Makes the allocator release memory eagerly from when `free_bytes` is low until [`SHORTAGE_PERIOD`] after that.
+    fn choose_release(&mut self, free_bytes: i64, now: Instant) {
+        let (was_eager, is_low) = (
+            self.low_memory_time.is_some(),
+            free_bytes < (LOW_MEMORY_HEADROOM_COUNT * self.get_headroom_bytes()) as i64,
+        );
+        self.low_memory_time =
+            if is_low { Some(now) } else { self.low_memory_time.filter(|time| now - *time < SHORTAGE_PERIOD) };
+        if self.low_memory_time.is_some() != was_eager {
+            (self.release_free_memory)();
+            (self.set_eager_release)(!was_eager);
+        }
     }
 
     fn choose_capacity(&mut self, statistics: CacheStatistics, margin_bytes: i64, now: Instant) -> u64 {
@@ -204,6 +243,22 @@ mod tests {
     fn the_headroom_is_a_sixteenth_of_the_limit_within_its_bounds() {
         let get_mebibytes = |limit: u64| CacheGovernor::new(limit << 20, 8).get_headroom_bytes() >> 20;
         assert_eq!([400, 2048, 4096, 256 << 10].map(get_mebibytes), [75, 192, 256, 6 << 10]);
+    }
+
+    #[test]
+    fn the_cache_beyond_its_minimum_counts_as_free_memory() {
+        let governor = CacheGovernor::new(4096, 1);
+        assert_eq!([0, 512, 2000].map(|cached_bytes| governor.count_free_bytes(cached_bytes, -640)), [0, 0, 1488]);
+    }
+
+    #[test]
+    fn memory_is_released_eagerly_until_some_time_after_it_was_low() {
+        let (mut governor, start) = (CacheGovernor::new(4096, 1), Instant::now());
+        let states = [(0, 1536), (1, 1535), (10, 4000), (11, 4000)].map(|(seconds, free_bytes)| {
+            governor.choose_release(free_bytes, start + Duration::from_secs(seconds));
+            governor.low_memory_time.is_some()
+        });
+        assert_eq!(states, [false, true, true, false]);
     }
 
     #[test]

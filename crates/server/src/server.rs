@@ -247,6 +247,7 @@ fn create_node_config(config: &NodeConfig) -> userseq_cluster::NodeConfig {
     let memory_limit = config.resolve_memory_limit();
     if let Some(limit_bytes) = memory_limit {
         settings.store.column_cache = start_column_cache(limit_bytes, thread_count, config);
+        settings.read_free_bytes = || crate::HEAP_METER.get_free_bytes();
     }
     let volatile_disk = open_volatile_disk()
         .inspect_err(|error| tracing::info!(%error, "after any restart, a voter on this node waits for all others"));

@@ -119,19 +119,15 @@ fn check_size(byte_count: u64, max_bytes: usize) -> Result<usize> {
 /// Bounds the bytes of event bodies that a node holds at one time.
 pub(crate) struct UploadBudget {
     available_bytes: Semaphore,
-    /// Lets one body at a time exceed the budget. Bodies that each hold a part of it could otherwise all wait forever.
+    /// Exempts one body at a time from the budget. Bodies that each hold a part of it could otherwise all wait forever.
     overdraft: Semaphore,
     reservation_timeout: Duration,
     spool: Arc<dyn UploadSpool>,
 }
 
 impl UploadBudget {
-    /// The budget always has room for one body of the maximum size.
     pub fn new(budget_bytes: usize, spool: Arc<dyn UploadSpool>) -> Self {
-        Self {
-            reservation_timeout: RESERVATION_TIMEOUT,
-            ..Self::for_slices(budget_bytes.max(MAX_EVENT_BODY_BYTES), spool)
-        }
+        Self { reservation_timeout: RESERVATION_TIMEOUT, ..Self::for_slices(budget_bytes, spool) }
     }
 
     /// A slice takes about four times its size until its replicas have it, so a small budget admits one at a time.
@@ -225,7 +221,7 @@ impl Reservation<'_> {
                 Some(bytes) => bytes.merge(permit),
                 None => self.bytes = Some(permit),
             },
-            Ok(permit) = self.budget.overdraft.acquire() => self.overdraft = Some(permit),
+            Ok(permit) = self.budget.overdraft.acquire() => (self.bytes, self.overdraft) = (None, Some(permit)),
             () = tokio::time::sleep(self.budget.reservation_timeout) => {
                 return Err(Error::new(ErrorCode::Overloaded, "this node has too many uploads in progress"));
             }
@@ -284,13 +280,13 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_slow_upload_stays_in_memory_if_the_spool_is_full() {
-        upload_slowly(&UploadBudget::new(0, Arc::new(FullSpool)), 20, MAX_SENDER_WAIT * 2).await;
+        upload_slowly(&UploadBudget::new(MAX_EVENT_BODY_BYTES, Arc::new(FullSpool)), 20, MAX_SENDER_WAIT * 2).await;
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_stalled_upload_times_out_with_any_spool() {
         for spool in [Arc::new(FullSpool) as Arc<dyn UploadSpool>, Arc::new(MemorySpool)] {
-            let budget = UploadBudget::new(0, spool);
+            let budget = UploadBudget::new(MAX_EVENT_BODY_BYTES, spool);
             let outcome = budget.read_body(create_chunked_body(1, true)).await;
             assert_eq!(outcome.err().map(|error| error.code), Some(ErrorCode::Timeout));
         }
@@ -306,7 +302,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn slow_uploads_hold_only_the_bytes_that_they_have_sent() {
-        let budget = UploadBudget::new(0, Arc::new(FullSpool));
+        let budget = UploadBudget::new(MAX_EVENT_BODY_BYTES, Arc::new(FullSpool));
         let upload = async {
             tokio::time::sleep(Duration::from_secs(1)).await;
             budget.read_body(create_chunked_body(2, false)).await.map(|(bytes, _)| bytes.len())
@@ -317,7 +313,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn large_uploads_that_exceed_the_budget_together_all_finish() {
-        let (budget, chunk_count) = (UploadBudget::new(0, Arc::new(FullSpool)), MAX_EVENT_BODY_BYTES / CHUNK_BYTES / 2);
+        let (budget, chunk_count) =
+            (UploadBudget::new(MAX_EVENT_BODY_BYTES, Arc::new(FullSpool)), MAX_EVENT_BODY_BYTES / CHUNK_BYTES / 2);
         let upload = |_| budget.read_body(create_chunked_body(chunk_count, false)).map(|outcome| outcome.is_ok());
         assert_eq!(join_all((0..5).map(upload)).await, [true; 5]);
     }
@@ -335,8 +332,18 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_body_beyond_a_small_budget_leaves_it_to_the_others() -> Result<()> {
+        let budget = UploadBudget::new(2 * CHUNK_BYTES, Arc::new(FullSpool));
+        let _large_body = budget.read_body(create_chunked_body(3, false)).await?;
+        let _small_body = budget.read_body(create_chunked_body(2, false)).await?;
+        let outcome = budget.read_body(create_chunked_body(1, false)).await;
+        assert_eq!(outcome.err().map(|error| error.code), Some(ErrorCode::Overloaded));
+        Ok(())
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn an_upload_is_refused_while_others_hold_the_whole_budget() -> Result<()> {
-        let budget = UploadBudget::new(0, Arc::new(FullSpool));
+        let budget = UploadBudget::new(MAX_EVENT_BODY_BYTES, Arc::new(FullSpool));
         let _full_body = budget.read_body(create_chunked_body(MAX_EVENT_BODY_BYTES / CHUNK_BYTES, false)).await?;
         let _overdrawn_body = budget.read_body(create_chunked_body(1, false)).await?;
         let outcome = budget.read_body(create_chunked_body(1, false)).await;

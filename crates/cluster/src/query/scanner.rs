@@ -58,6 +58,7 @@ impl Scanner {
     pub fn new(context: &Arc<Context>, replicas: Arc<Replicas>) -> Self {
         let memory_bytes = context.config.get_scan_byte_limit() as usize;
         let engine = Engine::new(context.config.thread_count).with_memory_limit(memory_bytes);
+        engine.memory_pool().limit_to_free_memory(context.settings().read_free_bytes);
         let engine = Arc::new(engine.with_program_loader(context.config.program_loader.clone()));
         replicas.projection_builder.set_engine(context, &engine);
         context.environment().spawn(evict_idle_outputs(Arc::clone(&engine)));

@@ -8,11 +8,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::body::Body;
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::Instant;
 use userseq_api::bind_arguments;
 use userseq_catalog::{CatalogState, FinishRun, Schedule, ScheduledRun, ScheduledTask};
+use userseq_cluster::{MemoryPool, Reservation};
 use userseq_model::{Error, ErrorCode, MICROS_PER_SECOND, Result, Timestamp, format_timestamp};
 use userseq_service::AUDIT_TARGET;
 
@@ -29,7 +32,7 @@ const MAX_DELAY_MICROS: i64 = 600 * MICROS_PER_SECOND;
 /// How long a node repeats a run that fails for a transient cause.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(600);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
-/// A file is one request, and is held in memory meanwhile.
+/// A file is one request, and is held in the memory of queries meanwhile.
 const MAX_FILE_BYTES: usize = 256 << 20;
 
 /// The version of a schedule, and its oldest unfinished due time. Skipping to a later one does not restart the retries.
@@ -156,16 +159,50 @@ async fn execute_task(api: &Api, due_run: &DueRun) -> Result<()> {
             let query_json = bind_arguments(&report.query_json, &report.parameters, arguments)?;
             let file_format = Some(parse_file_format(Some(format))?);
             let body = answer_query(api, &schedule.principal, dataset, &query_json, file_format).await?.into_body();
-            let content = axum::body::to_bytes(body, MAX_FILE_BYTES).await.map_err(|error| {
-                Error::new(
-                    ErrorCode::TooLarge,
-                    format!("cannot make a file of at most {MAX_FILE_BYTES} bytes: {error}"),
-                )
-            })?;
+            let (content, _memory) = collect_file(body, api.node.query_memory_pool()).await?;
             check_run(api, due_run).await?;
             let (prefix, time) = (location.trim_end_matches('/'), format_timestamp(run.due_at).replace(':', ""));
             let url = format!("{prefix}/{dataset}/{}/{time}.{format}", run.name);
             api.outputs.create_object(&schedule.principal, dataset, &url, content).await
         }
+    }
+}
+
+/// Returns the bytes of `body`, and their reservation in `pool`.
+async fn collect_file(body: Body, pool: &MemoryPool) -> Result<(Bytes, Reservation)> {
+    let (mut chunks, mut content, mut memory) = (body.into_data_stream(), Vec::new(), pool.reserve(0)?);
+    let describe_failure = |cause: &dyn std::fmt::Display| {
+        Error::new(ErrorCode::TooLarge, format!("cannot make a file of at most {MAX_FILE_BYTES} bytes: {cause}"))
+    };
+    while let Some(chunk) = chunks.next().await {
+        let chunk = chunk.map_err(|error| describe_failure(&error))?;
+        let byte_count = content.len() + chunk.len();
+        if byte_count > MAX_FILE_BYTES {
+            return Err(describe_failure(&"the result is larger"));
+        }
+        if byte_count > content.capacity() {
+            memory.resize((byte_count + byte_count / 4).min(MAX_FILE_BYTES))?;
+            content.reserve_exact(memory.byte_count() - content.len());
+        }
+        content.extend_from_slice(&chunk);
+    }
+    Ok((content.into(), memory))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_file_counts_against_the_memory_of_queries() -> Result<()> {
+        let pool = MemoryPool::new(1_000);
+        let collect = async |byte_count: usize| collect_file(vec![1; byte_count].into(), &pool).await;
+        assert_eq!(collect(501).await.unwrap_err().code, ErrorCode::TooLarge);
+        let files = [collect(400).await?, collect(400).await?];
+        assert_eq!(files[0].0, vec![1; 400]);
+        assert!(is_transient(&collect(1).await.unwrap_err()));
+        drop(files);
+        assert_eq!(pool.reserved_bytes(), 0);
+        Ok(())
     }
 }

@@ -55,7 +55,7 @@ impl WriteService {
             node,
             uploads: UploadBudget::new(upload_bytes as usize, Arc::clone(&spool)),
             slice_uploads: UploadBudget::for_slices(upload_bytes as usize / 2, spool),
-            decoded_bodies: BodyBudget::new(decoded_bytes),
+            decoded_bodies: BodyBudget::new(decoded_bytes).with_free_memory(config.settings.read_free_bytes),
             // A live batch need not wait for a table or for the inference of a schema, even on one core.
             parser_slots: Arc::new(Semaphore::new(config.thread_count + 2)),
             max_reader_table_count: config.settings.max_reader_table_count,

@@ -9,7 +9,7 @@ use bytesize::ByteSize;
 use clap::Args;
 use userseq_server::{AllowedLocation, ClusterId, NodeConfig, NodeExit, ServerError, run_node};
 
-use crate::allocator::{adapt_to_memory_limit, release_free_memory};
+use crate::allocator::{adapt_to_memory_limit, release_free_memory, set_eager_release};
 use crate::connection::parse_duration;
 use crate::directory_lock::lock_directory;
 use crate::logging::{LogFormat, start_logging};
@@ -111,6 +111,7 @@ impl NodeArguments {
             memory_limit: self.memory_limit,
             sharing_node_count: self.nodes_on_machine,
             release_free_memory,
+            set_eager_release,
             repair_rate: self.repair_rate.map(|size| size.as_u64()),
             max_reader_table_count: self.max_reader_table_count,
             snapshot_retention: self.snapshot_retention,
