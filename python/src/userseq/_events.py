@@ -3,12 +3,22 @@
 import functools
 from collections.abc import Iterable, Mapping
 from datetime import UTC, datetime, time, timedelta
+from decimal import Decimal
 from typing import Any
 
 from userseq._frames import fold_name
 from userseq._json import convert_to_builtin, encode_json, list_items
 
 GENERATED_ID_COLUMN = "_generated_id"
+MAX_ARROW_DECIMAL_DIGIT_COUNT = 76
+
+
+class _PlainDecimal(Decimal):
+    """Is written without an exponent or trailing zeros. A whole number keeps its point, which decides its type."""
+
+    def __str__(self) -> str:
+        whole, point, fraction = f"{self:f}".partition(".")
+        return f"{whole}.{fraction.rstrip('0') or '0'}" if point else whole
 
 
 def encode_event(event: Mapping[str, Any], generated_id: str) -> str:
@@ -26,7 +36,7 @@ def _convert_timestamps(value: Any, keeps_nanoseconds: bool = False) -> Any:
     """Replace each `datetime` by RFC 3339 text in UTC, recursively. A midnight without a zone is a date.
 
     A node truncates the nanoseconds of a property, and applies `timestamp_rounding` to those of the event's time.
-    A duration becomes ISO 8601 text.
+    A duration becomes ISO 8601 text, and a `Decimal` gets the spelling of an Arrow decimal.
     """
     if value is None or isinstance(value, str | int):
         return value
@@ -40,6 +50,8 @@ def _convert_timestamps(value: Any, keeps_nanoseconds: bool = False) -> Any:
         if value.dtype == "datetime64[ns]":
             nanoseconds = value.item() % 1000
     value = convert_to_builtin(value)
+    if isinstance(value, Decimal) and value.is_finite() and abs(value.adjusted()) <= MAX_ARROW_DECIMAL_DIGIT_COUNT:
+        return _PlainDecimal(value)
     if isinstance(value, timedelta):
         # Only a `pandas.Timedelta` has nanoseconds.
         return _format_duration(value // timedelta(microseconds=1) * 1000 + getattr(value, "nanoseconds", 0))

@@ -589,7 +589,15 @@ class Client:
             # The ids of release 0.5.0 depend on the slices, which must therefore not depend on a node's memory.
             return fingerprint is None or "--memory-limit" not in error.message or not self._has_legacy_ids(dataset)
 
-        has_separator = any("decimal_separator" in it for it in _frames.send_slices(slices, stage_slice, should_split))
+        initial_slice_count = len(slices)
+        try:
+            replies = _frames.send_slices(slices, stage_slice, should_split)
+        except RequestError as error:
+            if error.code != "conflict" or len(slices) == initial_slice_count:
+                raise
+            # Another node may have staged a slice before it was halved, which binds its index in this attempt.
+            return self._stage_attempt(dataset, load_path, table, slices, options)
+        has_separator = any("decimal_separator" in reply for reply in replies)
         if has_separator and len(slices) > 1 and not options.get("decimal_separator"):
             self._check_decimal_separator(dataset, table, options)
         part = {"attempt": attempt, "slice_count": len(slices), "event_count": table.num_rows}
