@@ -1,0 +1,9 @@
+# A `real` beside other operands becomes `float8` (open)
+
+**Found by** an independent test of the changes to SQL.
+
+**How it shows.** `4.9::real = '4.9'` is false, and `coalesce`, `greatest` or a `UNION` of `real` values gives 4.900000095367432. 0.5.0 was right.
+
+**Cause.** `find_common_type` returns `float8` for any float. In PostgreSQL it is `real` unless an operand is `float8`.
+
+**Test.** `test_operand_conversions.py` (xfail).
