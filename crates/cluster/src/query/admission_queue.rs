@@ -44,8 +44,10 @@ const ORDINARY_SHAPE_COUNT: usize = 7;
 pub(super) const TICKET_LIFETIME: Duration = Duration::from_secs(3);
 /// A query is refused if it would finish later than this at the recent rate, or once it has waited this long.
 const MAX_DELAY: Duration = Duration::from_secs(8);
-/// The bounds on the tickets of a burst, whatever the recent rate. The upper one holds a query from every analyst.
-const BURST_TICKET_COUNTS: (f64, f64) = (48.0, 1024.0);
+/// The bounds on the tickets of a burst, whatever the recent rate, which one late node lowers for seconds. The upper one
+/// holds a query from every analyst.
+const MIN_BURST_WINDOW_COUNT: usize = 3;
+const MAX_BURST_TICKET_COUNT: f64 = 1024.0;
 /// The approximate number of completions that give the recent rate.
 const RATE_SAMPLE_COUNT: u32 = 16;
 /// Keeps one stall from causing refusals after it has ended.
@@ -331,7 +333,7 @@ impl AdmissionQueue {
         }
         let refusal_count =
             zone_refusal_counts.get(&entry.ticket.zone_hash).unwrap_or(&0.0) * zone_refusal_counts.len() as f64;
-        let (min_count, max_count) = BURST_TICKET_COUNTS;
+        let (min_count, max_count) = ((MIN_BURST_WINDOW_COUNT * self.window) as f64, MAX_BURST_TICKET_COUNT);
         let burst_count = MAX_DELAY.div_duration_f64(self.completion_interval).clamp(min_count, max_count);
         let capacity = burst_count / (1.0 + refusal_count / HALVING_REFUSAL_COUNT);
         (capacity.round() as usize).max(self.window + 2)

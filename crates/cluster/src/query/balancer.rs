@@ -141,6 +141,12 @@ impl Balancer {
         let relief = VOTER_RELIEF_FRACTION * state.members.len() as f64 / voter_ids.len() as f64;
         let voter_factor = MIN_VOTER_SPEED_FACTOR.max(1.0 - relief);
         let get_nominal_speed = |node_id| if voter_ids.contains(&node_id) { voter_factor } else { 1.0 };
+        if let Some(previous) =
+            divided.as_ref().filter(|it| !it.assignment.is_current(state) || it.cold_ids != cold_ids)
+        {
+            // A node that was bypassed until it lost its share was absent and not slow, so it returns at full speed.
+            speeds.retain_nodes(|node_id| previous.division.has_node(node_id));
+        }
         let get_speed = |node_id| speeds.get_speed(node_id) * get_nominal_speed(node_id);
         if let Some(previous) = &mut *divided
             && previous.assignment.is_current(state)
@@ -168,7 +174,6 @@ impl Balancer {
         let mut division = Division::new(&state.placement, previous, get_rank, get_nominal_speed, get_speed);
         self.pass_warm_ranges(state, &mut division, true);
         division.move_cells(seconds, get_speed);
-        speeds.retain_nodes(|node_id| state.members.contains_key(&node_id));
         let (assignment, refresh_time) = (Assignment::new(state, division.list_shares()), Instant::now());
         Arc::clone(&divided.insert(DividedAssignment { assignment, division, cold_ids, refresh_time }).assignment)
     }

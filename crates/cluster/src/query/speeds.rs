@@ -46,6 +46,7 @@ struct Observation {
     node_id: NodeId,
     /// Relative to the median.
     speed: f32,
+    /// The weight of the observation. It is at least the median, or a node with a small share would hardly regain speed.
     busy_seconds: f32,
     /// How much longer than the median the scan waited, as a fraction of the time in which that should end.
     backlog: Option<f32>,
@@ -63,7 +64,7 @@ impl SpeedSample {
         let observations = scans.iter().map(|scan| Observation {
             node_id: scan.share.node_id,
             speed: (get_speed(scan) / median_speed) as f32,
-            busy_seconds: scan.busy_seconds as f32,
+            busy_seconds: scan.busy_seconds.max(median_seconds) as f32,
             backlog: Some(
                 ((scan.wait_seconds - median_wait)
                     / (DRAIN_SECONDS + DRAIN_WAIT_FACTOR * scan.wait_seconds.max(median_wait))) as f32,
@@ -122,9 +123,9 @@ impl SpeedTable {
         }
     }
 
-    /// Forgets the nodes that fail `is_member`.
-    pub fn retain_nodes(&mut self, is_member: impl Fn(NodeId) -> bool) {
-        self.estimates.retain(|node_id, _| is_member(*node_id));
+    /// Forgets the nodes that fail `is_retained`.
+    pub fn retain_nodes(&mut self, is_retained: impl Fn(NodeId) -> bool) {
+        self.estimates.retain(|node_id, _| is_retained(*node_id));
     }
 }
 
@@ -213,6 +214,21 @@ mod tests {
         assert!(table.get_speed(NodeId(2)) > 0.6);
         (0..200).for_each(|_| table.add_sample(&create_sample([0.1; 3]).unwrap()));
         assert!(table.get_speed(NodeId(2)) > 0.9);
+    }
+
+    #[test]
+    fn a_node_with_a_small_share_regains_its_speed_as_fast_as_any() {
+        let mut table = create_steady_table();
+        (0..40).for_each(|_| table.add_sample(&create_bypassing_sample(&[0.1; 2], &[NodeId(2)]).unwrap()));
+        let create_record = |(number, width): (u64, u64)| ScanRecord {
+            share: Share::new(NodeId(number), vec![HashRange::new(1, width)]),
+            busy_seconds: width as f64 / 1000.0,
+            wait_seconds: 0.0,
+            warm_ranges: None,
+        };
+        let scans = [(0, 100), (1, 100), (2, 10)].map(create_record);
+        (0..20).for_each(|_| table.add_sample(&SpeedSample::new(&scans, &[]).unwrap()));
+        assert!(table.get_speed(NodeId(2)) > 0.6);
     }
 
     #[test]

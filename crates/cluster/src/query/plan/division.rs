@@ -115,6 +115,11 @@ impl Division {
         }
     }
 
+    /// Returns whether `node_id` is of the best rank for some users, and so may get a share.
+    pub fn has_node(&self, node_id: NodeId) -> bool {
+        self.nodes.iter().any(|node| node.id == node_id)
+    }
+
     pub fn list_shares(&self) -> Vec<Share> {
         create_shares(&self.segments)
     }
