@@ -19,4 +19,5 @@ A prepared load knows which rows it replaces, so the merge runs on its inputs wi
 - **It checks itself.** The output is published only if its inputs have exactly the masks that it assumed. Otherwise it is dropped, and the merge after the commit remains.
 - **It holds no claim.** A claim would stop purges until the load ends. Ordinary merges skip the inputs, and any other merge discards the output.
 - **It is published 2 s after the load is visible,** not when the load is applied. Publishing replaces a cached input by its hundreds of files, which the queries of earlier snapshots would have to read.
+- **It leaves room for the load.** A tester showed that the first stores' outputs could take the disk space that the others needed for the load itself (`test_load_that_fits_commits_after_queries`).
 - **The commit waits longer for slow replicas,** since preparing takes longer, and the scans of an unprepared replica move to peers that have not cached them.

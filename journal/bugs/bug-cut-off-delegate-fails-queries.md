@@ -6,6 +6,7 @@
 
 **Cause.** A delegate reported every failure of its own calls as final, as if its view of the network were everybody's. Restarts of the query chose the same delegate.
 
-**Fix.** A delegate that finds a partition unavailable has failed like any node, so its alternates and then the caller try. A query of a partition that is really lost now asks one subtree up to four times.
+**Fix.** A delegate that finds a partition unavailable, and cannot call most of its nodes, has failed like any node. Its alternates and then the caller try. Our first fix lacked the second condition. A tester
+showed that a partition that was really lost then took 20 s to report instead of 6, under the name of a healthy range.
 
-**Test.** `test_queries_continue_beside_node_without_outbound_connections`.
+**Test.** `test_queries_continue_beside_node_without_outbound_connections` and `test_query_names_lost_partition_within_ten_seconds`.

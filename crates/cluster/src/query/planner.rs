@@ -96,6 +96,14 @@ impl Planner {
         node_ids.into_iter().filter(is_helper).filter_map(|node_id| view.state.get_peer(node_id).cloned()).collect()
     }
 
+    /// Returns whether this node's latest calls to most of the other nodes of `shares` have failed.
+    pub fn is_cut_off_from(&self, shares: &[Share]) -> bool {
+        let state = self.context.catalog.get_state();
+        let node_ids = shares.iter().map(|share| share.node_id).filter(|node_id| *node_id != self.context.node_id());
+        let peers = Vec::from_iter(node_ids.filter_map(|node_id| state.get_peer(node_id)));
+        2 * peers.iter().filter(|peer| self.health.get_rank(peer) != Rank::Healthy).count() > peers.len()
+    }
+
     /// Returns whether `node_id` is a replica of any part of `ranges`.
     pub fn is_replica(&self, node_id: NodeId, ranges: &[HashRange]) -> bool {
         let placement = &self.context.catalog.get_state().placement;

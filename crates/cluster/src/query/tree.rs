@@ -119,9 +119,9 @@ impl Tree {
         let is_current = tokio::time::timeout(FAILOVER_SILENCE, is_current).await;
         is_current.map_err(|_| Failure::from_unavailable_node("the node's placement is out of date"))?;
         round.depth = round.depth.saturating_add(1);
-        // Another delegate may reach the replicas that this one cannot.
         self.gather_shares(&round, &shares, Exclusions::new()).await.map_err(|error| match error.code {
-            ErrorCode::PartitionUnavailable => Failure::Node(error),
+            // Otherwise another delegate would only repeat the wait for the same replicas.
+            ErrorCode::PartitionUnavailable if self.planner.is_cut_off_from(&shares) => Failure::Node(error),
             _ => Failure::Final(error),
         })
     }

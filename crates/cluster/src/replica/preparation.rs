@@ -185,7 +185,9 @@ impl LoadPreparer {
             });
             let outcome = match update.await {
                 Ok(prepared_load) if load.status == LoadStatus::Sealed => {
-                    self.rewriter.prepare_merge(store, prepared_load).await
+                    self.rewriter
+                        .prepare_merge(store, prepared_load, selection.estimate_bytes(store.hash_range()))
+                        .await
                 }
                 outcome => outcome,
             };

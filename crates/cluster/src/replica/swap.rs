@@ -136,11 +136,12 @@ impl Rewriter {
         !has_time_to_live || store.statistics().sealed_layer_count > 0
     }
 
-    /// Merges the deltas that `load` is going to replace, if scans read `store`. Until the commit that work has no hurry.
+    /// Merges the deltas that `load` is going to replace, if scans read `store`. The load takes `load_bytes` in that store.
     pub async fn prepare_merge(
         &self,
         store: &Arc<OpenStore>,
         mut load: PreparedLoad,
+        load_bytes: u64,
     ) -> Result<PreparedLoad, StorageError> {
         let ReplicaKey { dataset_id, range } = store.key();
         if self.replicas.warm_up_requests.is_in_share(dataset_id, range) != Some(true)
@@ -148,7 +149,15 @@ impl Rewriter {
         {
             return Ok(load);
         }
-        let Ok(_reservation) = self.context.reserve_disk_space(store.count_disk_bytes()).await else { return Ok(load) };
+        // The output stays until the commit, so it must leave room for the load in the other stores, which may be wider.
+        let store_count = self.replicas.get_table().iter_replicas(dataset_id, HashRange::FULL).count() as u64;
+        let required_bytes = store.count_disk_bytes() + 2 * store_count * load_bytes;
+        let (Ok(()), Ok(_reservation)) = (
+            self.context.check_disk_space(required_bytes).await,
+            self.context.reserve_disk_space(store.count_disk_bytes()).await,
+        ) else {
+            return Ok(load);
+        };
         let requests_swap = self.requests_swap(store);
         let prepare = move |store: &OpenStore| {
             store.update_load(&mut load)?;
