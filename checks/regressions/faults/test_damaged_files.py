@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from support.disk_faults import DiskFaults
+from support.disk_faults import DiskFaults, requires_column_faults
 from support.harness import Cluster, wait_until
 from support.history_cluster import NamespaceCluster
 from support.manual_cluster import ManualCluster
@@ -278,3 +278,43 @@ def test_exported_table_survives_power_loss():
                 assert content == expected_files[name], (
                     f"{name} has {len(content)} of {len(expected_files[name])} bytes"
                 )
+
+
+@pytest.mark.extended
+@requires_column_faults
+@pytest.mark.parametrize("reader", ["query", "sql"])
+def test_unreadable_columns_fail_over_and_are_rebuilt(reader):
+    """Steps: restart node 2, so that it has opened its files but cached no property. Make reads of its run files fail
+    with EIO, and query a property.
+    """
+    path, body = {
+        "query": (DATASET_PATH + "/query", {"type": "count", "breakdown": ["page"], "limit": 5, "cache": False}),
+        "sql": ("/v1/sql", {"sql": "select page, count(*) from ads group by 1 order by 1 limit 5"}),
+    }[reader]
+    with ManualCluster(3, node_options=["--flush-interval", "1s", "--snapshot-retention", "1s"]) as cluster:
+        faults = DiskFaults(cluster.directory)
+        cluster.start_first_nodes(3)
+        cluster.run_checked_command("generate", cluster.directory / "events", "--events", "1e6")
+        cluster.run_checked_command("load", "ads", cluster.directory / "events")
+        time.sleep(4)
+        cluster.kill_nodes(DAMAGED_NODE_INDEX)
+        cluster.start_node(DAMAGED_NODE_INDEX, faults.environment)
+        cluster.wait_until_healthy([0, 1, 2])
+        time.sleep(3)
+        run_paths = list(cluster.get_data_directory(DAMAGED_NODE_INDEX).glob("replicas/*/*.run"))
+        assert run_paths
+        for run_path in run_paths:
+            faults.make_unreadable(run_path)
+        results = []
+
+        def is_replica_rebuilt():
+            status, reply = cluster.request("POST", path, body)
+            assert status == 200, reply
+            results.append(reply["rows"])
+            return not all(run_path.exists() for run_path in run_paths)
+
+        wait_until(is_replica_rebuilt, RECOVERY_TIMEOUT_SECONDS, "the removal of an unreadable file")
+        cluster.wait_until_healthy([0, 1, 2])
+        cluster.kill_nodes(DAMAGED_NODE_INDEX)
+        expected_rows = cluster.request("POST", path, body)[1]["rows"]
+        assert all(rows == expected_rows for rows in results), f"expected {expected_rows}, got {results}"

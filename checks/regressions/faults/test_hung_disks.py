@@ -6,6 +6,7 @@ import time
 
 import pytest
 
+from support import disk_faults
 from support.harness import Cluster, wait_until
 from support.hung_follower import check_commits_beside_hung_follower
 from support.manual_cluster import ManualCluster
@@ -107,18 +108,6 @@ def test_load_is_visible_within_two_minutes_beside_hung_disk():
         assert result.returncode == 0, f"the load failed: {result.stderr}"
 
 
-HUNG_READ_SOURCE = """
-#define _GNU_SOURCE
-#include <stdlib.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-ssize_t pread64(int descriptor, void *buffer, size_t byte_count, off_t offset) {
-    while (access(getenv("HUNG_DISK_FLAG_PATH"), F_OK) == 0) usleep(50000);
-    return syscall(SYS_pread64, descriptor, buffer, byte_count, offset);
-}
-"""
-
-
 HUNG_WRITE_SOURCE = """
 #define _GNU_SOURCE
 #include <stdlib.h>
@@ -156,7 +145,7 @@ int fdatasync(int descriptor) {
 @pytest.mark.usefixtures("private_namespaces")
 @pytest.mark.parametrize(
     "library_source",
-    [HUNG_SYNC_SOURCE, ONE_HUNG_SYNC_SOURCE, HUNG_READ_SOURCE, HUNG_WRITE_SOURCE],
+    [HUNG_SYNC_SOURCE, ONE_HUNG_SYNC_SOURCE, disk_faults.LIBRARY_SOURCE, HUNG_WRITE_SOURCE],
     ids=["every_sync", "one_sync", "reads", "writes"],
 )
 def test_commits_continue_beside_hung_follower(library_source):
