@@ -10,16 +10,13 @@ import pytest
 
 from support.history_cluster import NamespaceCluster
 
-OPEN_BUG = pytest.mark.xfail(
-    raises=pytest.fail.Exception, reason="Each delegate repeats the search, and then counts as a failed replica"
-)
 QUERY_PATH = "/v1/datasets/ads/query"
 
 
 @pytest.mark.extended
 @pytest.mark.usefixtures("private_namespaces")
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["kill", "pause"])
-@pytest.mark.parametrize("node_count", [pytest.param(66, marks=OPEN_BUG), 18])
+@pytest.mark.parametrize("node_count", [66, 18])
 def test_query_names_lost_partition_within_ten_seconds(node_count, signal_number):
     """Steps: kill or pause the three replicas of one partition, and query another node. 18 nodes need no delegates."""
     with tempfile.TemporaryDirectory() as directory, NamespaceCluster(directory, node_count, thread_count=1) as cluster:

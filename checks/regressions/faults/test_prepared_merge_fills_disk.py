@@ -11,12 +11,11 @@ from support.tmpfs_cluster import TmpfsCluster
 URL_BYTES = 60
 # The reserve of 64 MiB, 22 MiB for the runs of the load, and 2 MiB to spare.
 FREE_BYTES = 88 << 20
-OPEN_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="Prepared merges take the disk space of their load")
 
 
 @pytest.mark.extended
 @pytest.mark.usefixtures("private_namespaces")
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=OPEN_BUG), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_load_that_fits_commits_after_queries(has_trigger):
     """Steps: stage a load that replaces a fifth of the live events and adds others. Run queries, unless without the
     trigger. Fill the disks until the load just fits, and commit it.
