@@ -183,8 +183,10 @@ impl LoadPreparer {
                 store.update_load(&mut prepared_load)?;
                 store.warm_up_load(&prepared_load, &scanned_ranges).map(|()| prepared_load)
             });
+            let is_sealed =
+                || self.context.catalog.get_state().get_load(load.id).is_ok_and(|it| it.status == LoadStatus::Sealed);
             let outcome = match update.await {
-                Ok(prepared_load) if load.status == LoadStatus::Sealed => {
+                Ok(prepared_load) if is_sealed() => {
                     self.rewriter
                         .prepare_merge(store, prepared_load, selection.estimate_bytes(store.hash_range()))
                         .await
