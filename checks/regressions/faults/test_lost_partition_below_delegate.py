@@ -13,7 +13,7 @@ from support.history_cluster import NamespaceCluster
 QUERY_PATH = "/v1/datasets/ads/query"
 
 
-@pytest.mark.extended
+@pytest.mark.slow
 @pytest.mark.usefixtures("private_namespaces")
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["kill", "pause"])
 @pytest.mark.parametrize("node_count", [66, 18])
