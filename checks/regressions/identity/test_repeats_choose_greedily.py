@@ -1,0 +1,31 @@
+"""Each row of a batch adds nothing if every one of them repeats another event of a file."""
+
+import pytest
+
+from support.kafka_broker import count_events
+
+HEADER = "user_id,timestamp,event_type,event_id,auction_id,bid\n"
+CLICK = "ana,2026-11-01T10:00:00Z,click"
+OPEN_BUG = pytest.mark.xfail(
+    raises=pytest.fail.Exception, reason="A row takes an equal stored event, although another row matches only that one"
+)
+
+
+def send_batch(cluster, rows):
+    status, reply = cluster.request("POST", "/v1/datasets/ads/events", HEADER + rows, {"Content-Type": "text/csv"})
+    assert status == 200, reply
+
+
+@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=OPEN_BUG), False])
+def test_ties_with_other_kinds_of_ids_repeat_file(cluster, has_trigger):
+    """Steps: load two tied clicks, of which the first has the key. A running feed sends the first with only an `event_id`,
+    and the second with only the key.
+
+    Trigger: the feed lacks the `bid` of the first click, so that its row has the values of the second.
+    """
+    cluster.run_checked_command("dataset", "put", "ads", "auction_id=string", "bid=integer", "--key", "auction_id")
+    send_batch(cluster, "ben,2026-11-01T10:00:00Z,view,e0,,\n")
+    cluster.run_checked_command("load", "ads", cluster.write_file("night.csv", f"{HEADER}{CLICK},,a1,5\n{CLICK},,,\n"))
+    send_batch(cluster, f"{CLICK},e1,,{'' if has_trigger else 5}\n{CLICK},,a2,\n")
+    if (event_count := count_events(cluster)) != 3:
+        pytest.fail(f"expected 3 events, actual {event_count}")
