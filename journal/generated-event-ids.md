@@ -13,7 +13,7 @@ per event, and format 4 took 6.3 without ids.
 | A hash in each row (2 million batches of one row) | 14.3 |
 | Load: a dictionary per section, and the rank among ties | 6.9 |
 | Feed: the dictionary, and the row number in batches of 10,000, 1,000, 100 and 10 rows | 9.3, 9.7, 11.4, 14.6 |
-| Kafka: 16 sources, and the offset, before the [checksum](bugs/bug-topics-of-one-name-share-ids.md) of two bytes | 9.1 |
+| Kafka: 16 sources, and the offset, without the [checksum](bugs/bug-topics-of-one-name-share-ids.md) of old brokers | 9.1 |
 
 Positions make staged slices 2.5 bytes larger (11.1 against 8.6), which is about what ranking saves in a run.
 **Batches of 10 rows miss the 12 bytes,** and so will a store of over a million batches. A 40-bit source would fit, but two of a

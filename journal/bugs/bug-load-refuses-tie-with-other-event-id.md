@@ -6,6 +6,6 @@
 
 **Cause.** The replicas compared the kinds of the two identities, and that of a row with the key hides its `event_id`.
 
-**Fix.** Two ties that both have an `event_id` are no overlap. If the two ids are equal, another check still refuses the load.
+**Fix.** Two ties that both have an `event_id` are no overlap, unless [a file lacks the key's columns](bug-export-with-replaced-event-ids-doubles.md). If the two ids are equal, another check still refuses the load.
 
 **Test.** `identity/test_ingest_chooses_batches.py`.

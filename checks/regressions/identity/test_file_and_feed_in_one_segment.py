@@ -14,9 +14,6 @@ HEADER = "user_id,timestamp,event_type,cost"
 ROWS = [f"user{index},2026-11-01T10:00:00Z,click,1" for index in range(100)]
 VIEW = "ana,2026-11-01T10:00:00Z,view,1"
 ATTEMPT_COUNT = 10
-OPEN_BUG = pytest.mark.xfail(
-    raises=pytest.fail.Exception, reason="A segment raises loaded_until before it records the hours of its files"
-)
 
 
 class ObservingProxy(TcpProxy):
@@ -44,7 +41,7 @@ def send_views(cluster, future):
         send_batch(cluster, [VIEW])
 
 
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=OPEN_BUG), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_feed_repeats_file_that_is_committing(has_trigger):
     """Steps: a feed without ids sends views. Ingest a file of clicks with ids, and let the feed send the same clicks.
 

@@ -5,12 +5,9 @@ import pytest
 from support.kafka_broker import count_events
 
 ROW_COUNT = 100
-OPEN_BUG = pytest.mark.xfail(
-    raises=pytest.fail.Exception, reason="The digest omits the key, and a batch is not compared with its own file"
-)
 
 
-@pytest.mark.parametrize("command", [pytest.param("ingest", marks=OPEN_BUG), "load"])
+@pytest.mark.parametrize("command", ["ingest", "load"])
 @pytest.mark.parametrize("change", ["column", "spelling"])
 def test_file_with_other_key_values_adds_nothing(cluster, command, change):
     """Steps: write a small file in which every row has the key, and again with an option that gives the key other values."""

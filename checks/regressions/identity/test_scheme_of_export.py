@@ -1,14 +1,16 @@
 """Repeated live rows add nothing to a dataset that has taken its scheme of generated ids from an export."""
 
+import subprocess
+
 import pytest
 
 from support.harness import Cluster, get_binary_path, wait_until
 from support.kafka_broker import KafkaBroker, build_consume_command, consume_until_end, count_events
+from support.tcp_proxy import TcpProxy
 
 HEADER = "user_id,timestamp,event_type,coupon\n"
 MESSAGE_COUNT = 100
-STALE_SCHEME = pytest.mark.xfail(raises=pytest.fail.Exception, reason="A consumer reads the scheme only at its start")
-FIRST_FILE = pytest.mark.xfail(raises=pytest.fail.Exception, reason="A load reads the scheme only from its first file")
+OPEN_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="A batch does not name the scheme of its ids")
 
 
 def send_batch(cluster, rows):
@@ -23,7 +25,7 @@ def export_events(cluster, name, *options):
 
 
 @pytest.mark.releases
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=STALE_SCHEME), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_offsets_add_nothing_after_export_is_loaded_beside_consumer(has_trigger):
     """Steps: move an upgraded dataset by an export. Consume late messages without ids, and then again under another name.
 
@@ -54,7 +56,7 @@ def test_offsets_add_nothing_after_export_is_loaded_beside_consumer(has_trigger)
             pytest.fail(f"expected {MESSAGE_COUNT + 2} events, actual {event_count}")
 
 
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=FIRST_FILE), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_batch_adds_nothing_after_load_of_daily_exports(cluster, has_trigger):
     """Steps: export a day, send a batch with `N/A` that widens `coupon`, and export its day. Load both, and repeat the batch.
 
@@ -71,3 +73,49 @@ def test_batch_adds_nothing_after_load_of_daily_exports(cluster, has_trigger):
     send_batch(cluster, rows)
     if (event_count := count_events(cluster)) != 3:
         pytest.fail(f"expected 3 events, actual {event_count}")
+
+
+def move_widened_dataset(cluster):
+    """Return an export of one event whose `coupon` was `unknown`, and leave the dataset empty."""
+    cluster.run_checked_command("dataset", "put", "ads", "coupon=unknown", "--append")
+    send_batch(cluster, "ana,2026-11-01,click,fall\n")
+    export_directory = export_events(cluster, "export")
+    assert cluster.request("DELETE", "/v1/datasets/ads")[0] == 200
+    cluster.run_checked_command("dataset", "put", "ads", "coupon=string", "--append")
+    return export_directory
+
+
+def test_stream_stops_if_export_changes_its_ids(cluster):
+    """Steps: stream a row with an `event_id`, load an export, and stream a row with `N/A`. Repeat the whole stream."""
+    export_directory = move_widened_dataset(cluster)
+    start, end = (
+        "user_id,timestamp,event_type,coupon,event_id\nben,2026-11-02,click,,e1\n",
+        "cai,2026-11-02,click,N/A,\n",
+    )
+    argv = [cluster.binary_path, "ingest", "ads", "--url", cluster.urls[0]]
+    with subprocess.Popen(argv, stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
+        print(start, end="", file=process.stdin, flush=True)
+        wait_until(lambda: count_events(cluster) == 1, 60, "the first row")
+        cluster.run_checked_command("load", "ads", export_directory)
+        error_output = process.communicate(end, timeout=60)[1]
+    cluster.run_checked_command("ingest", "ads", input=start + end)
+    assert count_events(cluster) == 3
+    assert "has changed how dataset" in error_output, error_output
+
+
+@OPEN_BUG
+def test_stream_adds_nothing_if_export_commits_before_its_first_batch(cluster):
+    """Steps: load an export while the first batch of a stream is on its way to the node. Repeat the stream."""
+    export_directories, stream = [move_widened_dataset(cluster)], f"{HEADER}cai,2026-11-02,click,N/A\n"
+
+    class LoadingProxy(TcpProxy):
+        def forward_request(self, chunk, node):
+            if export_directories and chunk.startswith(b"POST /v1/datasets/ads/events"):
+                cluster.run_checked_command("load", "ads", export_directories.pop())
+            node.sendall(chunk)
+
+    with LoadingProxy(cluster.urls[0]) as proxy:
+        cluster.run_command("ingest", "ads", "--url", proxy.url, input=stream)
+    cluster.run_checked_command("ingest", "ads", input=stream)
+    if (event_count := count_events(cluster)) != 2:
+        pytest.fail(f"expected 2 events, actual {event_count}")

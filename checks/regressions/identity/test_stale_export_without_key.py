@@ -27,24 +27,28 @@ def check_event_count(cluster, result):
         pytest.fail(f"expected {ROW_COUNT} events, actual {event_count}")
 
 
-CHANGED_EVENT_ID = pytest.mark.xfail(raises=pytest.fail.Exception, reason="Ties with two event ids are no overlap")
-LATER_KEY = pytest.mark.xfail(raises=pytest.fail.Exception, reason="omits_key is computed when the part is uploaded")
+OPEN_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="With append, ties with two event ids are distinct")
 
 
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=CHANGED_EVENT_ID), False])
-def test_export_adds_nothing_after_load_by_key_changes_event_ids(cluster, has_trigger):
+@pytest.mark.parametrize("command", ["load", "ingest"])
+@pytest.mark.parametrize(
+    ("has_trigger", "append"), [(True, False), (False, False), pytest.param(True, True, marks=OPEN_BUG)]
+)
+def test_export_adds_nothing_after_load_by_key_changes_event_ids(cluster, has_trigger, append, command):
     """Steps: export `cost` of clicks with the key and an `event_id`. Load the clicks from another file, and then the export.
 
     Trigger: that file has other event ids, which replace the stored ones.
     """
-    cluster.run_checked_command("dataset", "put", "ads", *PROPERTIES, "--key", "auction_id")
+    cluster.run_checked_command(
+        "dataset", "put", "ads", *PROPERTIES, "--key", "auction_id", f"--append={str(append).lower()}"
+    )
     load_clicks(cluster, 1, "feed")
     output_directory = export_costs(cluster)
     load_clicks(cluster, 2, "billing" if has_trigger else "feed")
-    check_event_count(cluster, cluster.run_command("load", "ads", output_directory))
+    check_event_count(cluster, cluster.run_command(command, "ads", output_directory))
 
 
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=LATER_KEY), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_export_adds_nothing_if_key_is_declared_after_its_upload(cluster, has_trigger):
     """Steps: with `append`, upload an export of `cost`. Load the clicks from another file by key, and commit the export.
 

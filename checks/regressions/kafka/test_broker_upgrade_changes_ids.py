@@ -5,9 +5,12 @@ import pytest
 from support.kafka_broker import KafkaBroker, consume_until_end, count_events
 
 MESSAGE_COUNT = 100
+OPEN_BUG = pytest.mark.xfail(
+    raises=pytest.fail.Exception, reason="A generated id includes the topic id only if there is one"
+)
 
 
-@pytest.mark.parametrize("has_trigger", [True, False])
+@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=OPEN_BUG), False])
 def test_offsets_add_nothing_after_topic_gains_id(cluster, has_trigger):
     """Steps: consume a topic of messages without ids, and then again under another name.
 

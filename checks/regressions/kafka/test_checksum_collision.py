@@ -10,15 +10,17 @@ OPEN_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="One pair of v
 
 
 @pytest.mark.extended
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=OPEN_BUG), False])
-def test_messages_of_two_regions_each_count(cluster, has_trigger):
-    """Steps: consume a click of each user from each of two clusters, whose topics have different ids.
+@pytest.mark.parametrize(
+    ("has_trigger", "has_topic_ids"), [(True, True), (False, True), pytest.param(True, False, marks=OPEN_BUG)]
+)
+def test_messages_of_two_regions_each_count(cluster, has_trigger, has_topic_ids):
+    """Steps: consume a click of each user from each of two clusters, whose topics have different ids or none.
 
     Trigger: the two clicks of a user have the same offset.
     """
     cluster.run_checked_command("dataset", "put", "ads", "region=string")
     for topic_id, region in enumerate(["eu", "us"], 1):
-        with KafkaBroker({"events": 1}, topic_id=topic_id) as broker:
+        with KafkaBroker({"events": 1}, topic_id=topic_id if has_topic_ids else None) as broker:
             partition = broker.topics["events"][0]
             partition.start_offset = partition.end_offset = 0 if has_trigger else topic_id
             click = {"timestamp": "2026-11-01", "event_type": "click", "region": region}

@@ -12,6 +12,7 @@ EVENT_COUNT = 300_000
 PARTITION_COUNT = 16
 MAX_BYTES_PER_EVENT = 12
 PROPERTIES = ["campaign=string", "channel=string", "page=string", "device=string", "revenue=decimal"]
+OPEN_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="Without a topic id, the checksum adds 2 bytes")
 
 
 def read_gauge(cluster, name):
@@ -20,10 +21,10 @@ def read_gauge(cluster, name):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(raises=pytest.fail.Exception, reason="The checksum adds 2 bytes to offsets that differ by partition")
-def test_compacted_topic_without_ids_is_small():
+@pytest.mark.parametrize("topic_id", [1, pytest.param(None, marks=OPEN_BUG)])
+def test_compacted_topic_without_ids_is_small(topic_id):
     """Steps: consume a topic whose partitions start at offsets between one and two billion, and compact the dataset."""
-    with Cluster(1) as cluster, KafkaBroker({"events": PARTITION_COUNT}) as broker:
+    with Cluster(1) as cluster, KafkaBroker({"events": PARTITION_COUNT}, topic_id=topic_id) as broker:
         options = ["--events", EVENT_COUNT, "--bots", 0, "--file-format", "csv"]
         rows = csv.DictReader(io.StringIO(cluster.run_checked_command("generate", "-", *options).stdout))
         messages = [{name: value for name, value in row.items() if value and name != "event_id"} for row in rows]

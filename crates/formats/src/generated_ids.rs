@@ -21,7 +21,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::arrow::{ID_SCHEME_KEY, IDENTITY_KEY};
 use crate::parse::{is_null_marker, is_null_name};
-use crate::{Batches, Body, Error, Input, Result};
+use crate::{Batches, Body, Error, Format, Input, Result};
 
 impl Input {
     /// Hashes the bytes of the input and the values in the names of its directories.
@@ -49,6 +49,9 @@ impl Input {
 
     /// Returns the scheme of the generated ids in an export, unless it is the default.
     pub fn read_id_scheme(&self) -> Result<Option<IdScheme>> {
+        if self.byte_count() == 0 || matches!(self.descriptor.format, Some(Format::Csv | Format::Ndjson)) {
+            return Ok(None);
+        }
         self.open_reader()?.layout.parse_metadata(self.name(), ID_SCHEME_KEY)
     }
 

@@ -142,6 +142,11 @@ impl EventBatch {
         self.properties.iter().map(|(name, _)| name).chain(&*self.file_columns).map(String::as_str).collect()
     }
 
+    /// Returns whether a file has given a row its generated id. Positions must not have been ranked yet.
+    pub fn has_exported_ids(&self) -> bool {
+        self.event_ids.generated_ids.iter().any(|id| !id.is_position())
+    }
+
     /// Returns the column of the property `name`.
     pub fn find_property(&self, name: &str) -> Option<&PropertyColumn> {
         self.properties.iter().find(|(column_name, _)| column_name == name).map(|(_, column)| column)

@@ -162,13 +162,15 @@ impl fmt::Display for EventPosition {
 /// The rows of a load that may repeat a stored event without replacing it.
 ///
 /// Such a row replaces nothing, and has the user, timestamp and type of a stored event that the load neither replaces nor
-/// deletes. It does not count if both have a declared key, or both have an `event_id` and no key.
+/// deletes. It does not count if both have a declared key, or both have an `event_id`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Overlaps {
     /// Their number.
     pub row_count: u64,
     /// One of them.
     pub example: Option<EventPosition>,
+    /// A row that does not count because it and such a stored event have an `event_id`, although only one of the two has the key.
+    pub other_event_id_example: Option<EventPosition>,
     /// A row that has the file of such a stored event, or its generated id while only one of the two has the key.
     pub own_source_example: Option<EventPosition>,
     /// A row that has the `event_id` of such a stored event or of another row, while only one of the two has the key.
@@ -180,6 +182,7 @@ impl Overlaps {
     pub fn add(&mut self, other: Self) {
         self.row_count += other.row_count;
         self.example = self.example.take().or(other.example);
+        self.other_event_id_example = self.other_event_id_example.take().or(other.other_event_id_example);
         self.own_source_example = self.own_source_example.take().or(other.own_source_example);
         self.partial_key_example = self.partial_key_example.take().or(other.partial_key_example);
     }

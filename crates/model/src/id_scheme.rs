@@ -63,6 +63,13 @@ impl IdScheme {
             || self.widened_properties.contains(&xxh3_64(name.as_bytes()))
     }
 
+    /// Returns whether `other` gives the same ids to all rows that are read under `schema`.
+    pub fn generates_ids_of(&self, other: &Self, schema: &Schema) -> bool {
+        let mut names = schema.properties.iter().map(|property| &property.name);
+        (self.legacy, &self.legacy_times) == (other.legacy, &other.legacy_times)
+            && names.all(|name| self.was_unknown(schema, name) == other.was_unknown(schema, name))
+    }
+
     /// Records the change of a dataset's schema from `previous` to `schema`, which has its properties in the same order.
     pub fn record_widening(&mut self, previous: &Schema, schema: &Schema) {
         for (previous, property) in previous.properties.iter().zip(&schema.properties) {

@@ -14,6 +14,7 @@ mod connection;
 mod declaration;
 mod directory_lock;
 mod download;
+mod feed_scheme;
 mod fingerprint;
 mod host_list;
 mod inputs;

@@ -50,9 +50,15 @@ pub fn choose_concurrency(thread_count: Option<NonZeroUsize>) -> usize {
     thread_count.map_or_else(|| count_cores().min(MAX_DEFAULT_THREAD_COUNT), usize::from)
 }
 
-/// Returns the scheme of the generated ids of `inputs`, if they are an export. All files of one export have the same.
+/// Returns the scheme of the generated ids of `inputs`, if any is an export. A later export may have a wider one.
 pub fn read_id_scheme(inputs: &[Input]) -> Result<Option<IdScheme>> {
-    Ok(inputs.first().map(Input::read_id_scheme).transpose()?.flatten())
+    let mut merged_scheme: Option<IdScheme> = None;
+    for input in inputs {
+        if let Some(scheme) = input.read_id_scheme()? {
+            merged_scheme.get_or_insert_default().merge(&scheme);
+        }
+    }
+    Ok(merged_scheme)
 }
 
 impl FileArguments {

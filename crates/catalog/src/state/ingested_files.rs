@@ -25,6 +25,10 @@ impl CatalogState {
         if history.find_changed_file(files).is_some() {
             return Some("a file was read as other events before");
         }
+        // A digest omits the key, so only the generated ids show a reading with other values of it.
+        if coverage.has_kind(IdKind::Key) && files.keys().any(|source| history.files.contains_key(source)) {
+            return Some("a file may have been read with other values of the key before");
+        }
         // Even with `append`, a load compares the generated id of a row that has the key.
         let is_exempt = |append: bool| append && !coverage.has_kind(IdKind::Key);
         // The replicas may have probed such a load already. They compare a load that is sealed later with this batch.
@@ -46,6 +50,9 @@ impl CatalogState {
             .is_some_and(|end| coverage.overlaps_range(&(UNBOUNDED_RANGE.start..end)))
             || history.loaded.may_lack_common_id(coverage)
             || history.live.may_lack_common_id(coverage)
+            || (files.values().any(|digest| digest.lacks_key)
+                && (coverage.may_have_other_event_id(&history.loaded)
+                    || coverage.may_have_other_event_id(&history.live)))
             || history.live.find_ambiguous_rows(coverage, MAX_LATENESS).is_some();
         may_repeat_events.then_some("the dataset may have its events under other ids")
     }

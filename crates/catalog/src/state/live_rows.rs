@@ -151,12 +151,22 @@ impl CatalogState {
         Err(create_ambiguity_error(&dataset.name, problem))
     }
 
-    /// Returns the reply for a batch with `rows`, if it is refused.
-    pub(super) fn find_batch_refusal(&self, dataset: &Dataset, rows: &LiveRows) -> Option<Sequence> {
+    /// Returns the reply for a batch with `rows`, if it is refused. `later_rows` follow it in its segment, within which the rules of
+    /// repeats cannot change. So a batch of files is void if those would have to be compared with it by value.
+    pub(super) fn find_batch_refusal<'a>(
+        &self,
+        dataset: &Dataset,
+        rows: &LiveRows,
+        mut later_rows: impl Iterator<Item = &'a LiveRows>,
+    ) -> Option<Sequence> {
         if rows.is_stale(dataset) {
             return Some(STALE_DEFINITION);
         }
-        self.check_live_rows(dataset, rows, []).is_err().then_some(AMBIGUOUS_ROWS)
+        let may_be_repeated = !rows.is_from_feed()
+            && !dataset.identity.append
+            && later_rows
+                .any(|later| later.is_from_feed() && rows.coverage.find_overlap_end(&later.coverage).is_some());
+        (may_be_repeated || self.check_live_rows(dataset, rows, []).is_err()).then_some(AMBIGUOUS_ROWS)
     }
 
     fn find_loaded_overlap_end(&self, dataset: &Dataset, coverage: &Coverage) -> Option<Timestamp> {

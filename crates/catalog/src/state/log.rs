@@ -318,7 +318,9 @@ impl NewSegment {
             let first_sequence = batch.first_sequence.or_else(|| key.find_reply_in(new_keys));
             let rows =
                 rows_index.and_then(|index| self.rows.get(index)).filter(|_| !recorded_indexes.contains(&rows_index));
-            let find_refusal = || state.find_batch_refusal(state.get_dataset_by_id(dataset_id).ok()?, rows?);
+            let later_rows = self.batches[index + 1..].iter().filter_map(|batch| self.rows.get(batch.rows_index?));
+            let find_refusal =
+                || state.find_batch_refusal(state.get_dataset_by_id(dataset_id).ok()?, rows?, later_rows);
             let void_reply = first_sequence.or_else(find_refusal);
             let is_new =
                 void_reply.is_none() && offsets.as_ref().is_none_or(|update| state.advance_offsets(dataset_id, update));

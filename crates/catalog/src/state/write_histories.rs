@@ -71,6 +71,11 @@ impl Load {
         self.parts.iter().filter_map(|(number, part)| self.part_histories.get(&(*number, part.attempt)))
     }
 
+    /// Returns whether a file of the finished parts has [`lacks_key`](userseq_model::FileDigest::lacks_key).
+    pub fn has_file_without_key(&self) -> bool {
+        self.iter_part_histories().flat_map(|part| part.files.values()).any(|digest| digest.lacks_key)
+    }
+
     /// Returns the history of the finished parts.
     fn merge_part_histories(&self) -> WriteHistory {
         let mut history = WriteHistory::default();

@@ -234,3 +234,17 @@ fn batches_of_files_are_checked_against_known_files_and_displace_no_loaded_one()
     assert!(fixture.state.get_write_history(fixture.get_dataset().id).files.len() <= 1_001);
     assert_eq!(["loaded", "10001", "new"].map(|name| fixture.is_file_accepted(name, [5])), [false, false, true]);
 }
+
+#[test]
+fn a_batch_of_a_file_is_void_before_a_feed_without_ids_of_its_hours_in_one_segment() {
+    for (feed_day, is_void) in [(0, true), (1, false)] {
+        let mut fixture = Fixture::new();
+        assert!(fixture.is_batch_accepted([100]));
+        let describe_rows = |day, has_ids, files| {
+            LiveRows::from_batches(&fixture.get_dataset(), &[create_batch([day], has_ids)], files).unwrap()
+        };
+        let rows = [describe_rows(0, true, Some(Default::default())), describe_rows(feed_day, false, None)];
+        let replies = fixture.commit_rows(&rows);
+        assert_eq!((replies[0] == AMBIGUOUS_ROWS, replies[1] == AMBIGUOUS_ROWS), (is_void, false));
+    }
+}

@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use tokio::time::Instant;
 use userseq_catalog::{
-    AbortLoad, ApplyOnce, CatalogError, CatalogState, CommitIncompleteLoad, CommitLoad, Dataset, InheritLoss, LoadId,
-    LoadProbe, LoadStatus, OverlapCheck, Partition, RecordLoadReport, Rejection, RequestedChange, SealLoad, Sequence,
-    StoredTable,
+    AbortLoad, ApplyOnce, CatalogError, CatalogState, CommitIncompleteLoad, CommitLoad, Dataset, InheritLoss, Load,
+    LoadId, LoadProbe, LoadStatus, OverlapCheck, Partition, RecordLoadReport, Rejection, RequestedChange, SealLoad,
+    Sequence, StoredTable,
 };
 use userseq_model::{
     ConflictPolicy, Coverage, DuplicateCounts, Error, ErrorCode, LoadReport, MAX_LOOKUP_KEY_COUNT, Overlaps, Result,
@@ -141,7 +141,7 @@ async fn propose_commit<F: Future<Output = Result<()>>>(
     let dataset = state.get_load_dataset(load)?;
     let mut probed_sequence = summaries.iter().map(|summary| summary.counted_sequence).min().unwrap_or_default();
     if !load.is_restore() || state.get_write_history(dataset.id) != Arc::default() {
-        check_overlaps(&dataset, &summaries, options.allows_reread, state.may_omit_stored_keys(load))?;
+        check_overlaps(&dataset, load, &summaries, options.allows_reread, state.may_omit_stored_keys(load))?;
     } else {
         probed_sequence = probed_sequence.min(state.last_sequence);
     }
@@ -186,10 +186,11 @@ async fn propose_commit<F: Future<Output = Result<()>>>(
     }
 }
 
-/// Fails if the replicas have found rows of a load that may repeat stored events of `dataset`. For `may_omit_keys`, see
+/// Fails if the replicas have found rows of `load` that may repeat stored events of `dataset`. For `may_omit_keys`, see
 /// [`CatalogState::may_omit_stored_keys`].
 fn check_overlaps(
     dataset: &Dataset,
+    load: &Load,
     summaries: &[&PreparationSummary],
     allows_reread: bool,
     may_omit_keys: bool,
@@ -227,6 +228,17 @@ fn check_overlaps(
             dataset.identity.key.get_names()
         );
         return Err(Error::new(ErrorCode::AmbiguousIdentity, message));
+    }
+    // A load by key may have replaced the `event_id` that an export has.
+    if let Some(example) =
+        overlaps.other_event_id_example.filter(|_| !dataset.identity.append && load.has_file_without_key())
+    {
+        let problem = format!(
+            "{example} may duplicate a stored event of that user, timestamp and type with another event_id: only one of the two \
+             has the key {:?}, and a file of the load lacks its columns. If the rows are from an export, include those",
+            dataset.identity.key.get_names()
+        );
+        return Err(create_ambiguity_error(&dataset.name, problem));
     }
     if overlaps.row_count == 0 || dataset.identity.append {
         return Ok(());

@@ -237,6 +237,12 @@ impl Coverage {
         self.find_nearby_rows(other, 0, is_unrelated).is_some()
     }
 
+    /// Returns whether a row with only an `event_id` shares an hour and a type with a row of `other` that also has the key.
+    pub fn may_have_other_event_id(&self, other: &Self) -> bool {
+        self.find_nearby_rows(other, 0, |kind, other| (kind, other) != (IdKind::EventId, IdKind::KeyAndEventId))
+            .is_some()
+    }
+
     /// Returns the earlier of the ends of the two, if they share an hour of a type in which one may lack the other's id.
     pub fn find_overlap_end(&self, other: &Self) -> Option<Timestamp> {
         other.find_nearby_rows(self, 0, IdKind::has_identity_of).and_then(|_| self.get_end().min(other.get_end()))

@@ -51,7 +51,7 @@ pub struct WriteHistory {
     /// Only in an uncommitted load: whether some of `loaded` was computed while the dataset had no key.
     #[serde(default)]
     pub precedes_key: bool,
-    /// Only in an uncommitted load: whether a file has the generated ids of an export, but lacks a column of the key.
+    /// Only in an uncommitted load: whether a file has the generated ids of an export, and [`FileDigest::lacks_key`].
     #[serde(default)]
     pub omits_key: bool,
     /// Only in a backup and its restore: see [`IdentityRules::loaded_until`](crate::IdentityRules::loaded_until).
@@ -75,10 +75,13 @@ pub struct FileDigest {
     /// Whether only live batches have committed the file.
     #[serde(default)]
     is_batched: bool,
+    /// Whether the file lacks a column of the key, or was read before the dataset had one.
+    #[serde(default)]
+    pub lacks_key: bool,
 }
 
 impl FileDigest {
-    fn from_batch(batch: &EventBatch) -> Option<Self> {
+    fn from_batch(batch: &EventBatch, key: &DeclaredKey) -> Option<Self> {
         let type_hashes = Vec::from_iter(batch.event_types.dictionary.iter().map(hash_event_type));
         let hash_row = |row: usize| {
             let words = [batch.user_ids.get(row).hash_user(), batch.timestamps[row] as u64].map(u64::to_le_bytes);
@@ -86,10 +89,12 @@ impl FileDigest {
         };
         let range = *batch.timestamps.iter().min()?..batch.timestamps.iter().max()? + 1;
         let checksum = (0..batch.len()).map(hash_row).fold(0, u64::wrapping_add);
-        Some(Self { checksum, row_number_checksum: batch.row_number_checksum, range, is_batched: false })
+        let lacks_key = may_lack_key_column(batch, key);
+        Some(Self { checksum, row_number_checksum: batch.row_number_checksum, range, is_batched: false, lacks_key })
     }
 
-    fn add(&mut self, Self { checksum, row_number_checksum, range, .. }: &Self) {
+    fn add(&mut self, Self { checksum, row_number_checksum, range, lacks_key, .. }: &Self) {
+        self.lacks_key &= lacks_key;
         self.row_number_checksum =
             self.row_number_checksum.into_iter().chain(*row_number_checksum).reduce(u64::wrapping_add);
         self.checksum = self.checksum.wrapping_add(*checksum);
@@ -181,10 +186,9 @@ impl WriteHistory {
     }
 }
 
-/// Returns whether the file of `batch` has given a row its generated id, and lacks a column of `key`.
-fn is_export_without_key(batch: &EventBatch, key: &DeclaredKey) -> bool {
-    batch.event_ids.generated_ids.iter().any(|id| !id.is_position())
-        && key.get_names().iter().any(|name| !batch.list_file_columns().contains(name.as_str()))
+/// Returns whether the file of `batch` lacks a column of `key`, or may lack one of a key that is declared later.
+fn may_lack_key_column(batch: &EventBatch, key: &DeclaredKey) -> bool {
+    key.is_empty() || key.get_names().iter().any(|name| !batch.list_file_columns().contains(name.as_str()))
 }
 
 /// Builds the history of a part of a load from its slices, in any order.
@@ -201,11 +205,12 @@ pub struct PartHistory {
 impl PartHistory {
     /// Summarises one slice of a dataset that has `key`.
     pub fn from_batches(batches: &[EventBatch], key: &DeclaredKey) -> Self {
-        let digests = batches.iter().filter_map(|batch| Some((batch.source_position?, FileDigest::from_batch(batch)?)));
+        let digests =
+            batches.iter().filter_map(|batch| Some((batch.source_position?, FileDigest::from_batch(batch, key)?)));
         let float_id_times = batches.iter().filter(|batch| batch.has_float_ids()).flat_map(|batch| &batch.timestamps);
         let first_float_id_time = float_id_times.min().copied();
         let (loaded, precedes_key) = (Coverage::from_batches(batches, key), key.is_empty());
-        let omits_key = batches.iter().any(|batch| is_export_without_key(batch, key));
+        let omits_key = batches.iter().any(|batch| batch.has_exported_ids() && may_lack_key_column(batch, key));
         Self { loaded, precedes_key, omits_key, first_float_id_time, digests: digests.collect() }
     }
 

@@ -66,21 +66,27 @@ pub(crate) fn count_overlaps(
 ) -> Result<Overlaps> {
     let (mut tied_views, mut masks, mut overlaps) = (Vec::new(), Vec::new(), Overlaps::default());
     for target in targets {
-        let pair = [
-            find_ambiguous_ties(target, remaining_views, key, CommonId::Any)?,
-            find_ties_of_own_source(target, remaining_views, key)?,
-        ];
-        if pair.iter().any(|mask| mask.hidden_count() > 0) {
+        let mut other_id_ties = find_ambiguous_ties(target, remaining_views, key, CommonId::Identity)?;
+        // The second kind of ties is a subset of the first, and equals it without a key.
+        let ambiguous_ties = match key.is_empty() || other_id_ties.hidden_count() == 0 {
+            true => std::mem::take(&mut other_id_ties),
+            false => find_ambiguous_ties(target, remaining_views, key, CommonId::Any)?,
+        };
+        other_id_ties.subtract(&ambiguous_ties);
+        let ties = [ambiguous_ties, other_id_ties, find_ties_of_own_source(target, remaining_views, key)?];
+        if ties.iter().any(|mask| mask.hidden_count() > 0) {
             tied_views.push(target.clone());
-            masks.push(pair);
+            masks.push(ties);
         }
     }
-    for ((view, mut pair), copies) in tied_views.iter().zip(masks).zip(find_copies(&tied_views, stored_views, key)?) {
-        pair.iter_mut().for_each(|mask| mask.subtract(&copies));
+    for ((view, mut ties), copies) in tied_views.iter().zip(masks).zip(find_copies(&tied_views, stored_views, key)?) {
+        ties.iter_mut().for_each(|mask| mask.subtract(&copies));
+        let [ambiguous_ties, other_id_ties, own_source_ties] = ties;
         overlaps.add(Overlaps {
-            row_count: pair[0].hidden_count() as u64,
-            example: read_first_position(view, &pair[0])?,
-            own_source_example: read_first_position(view, &pair[1])?,
+            row_count: ambiguous_ties.hidden_count() as u64,
+            example: read_first_position(view, &ambiguous_ties)?,
+            other_event_id_example: read_first_position(view, &other_id_ties)?,
+            own_source_example: read_first_position(view, &own_source_ties)?,
             partial_key_example: None,
         });
     }

@@ -19,10 +19,11 @@ use serde::Serialize;
 use userseq_client::Client;
 use userseq_client::wire::{Commit, ReadReport};
 use userseq_formats::{BatchGroup, Format, ReadOptions, Units, assign_stream_ids, encode_live_body, read_stream};
-use userseq_model::{EventBatch, IdScheme, Schema};
+use userseq_model::{DeclaredKey, EventBatch, IdScheme, Schema};
 
 use super::export::print_warning;
 use crate::connection::{ClientArguments, find_schema, wait_until_visible};
+use crate::feed_scheme::FeedScheme;
 use crate::inputs::{InputArguments, warn_of_absent_columns};
 use crate::output::print_json;
 use crate::progress::start_spinner;
@@ -108,9 +109,10 @@ impl IngestArguments {
         let identity = client.get_dataset(&self.dataset).await?.identity;
         let units = read_stream("standard input", Box::new(std::io::stdin()), options, &schema)?;
         let progress = start_spinner("Sending");
-        let scheme = client.get_id_scheme(&self.dataset).await?;
+        let scheme = FeedScheme::fetch(client, &self.dataset).await?;
+        let (first_schema, key) = (schema.clone(), identity.key.clone());
         let (mut assign_ids, mut unchecked_options) =
-            (create_id_generator(scheme, schema.clone()), Some(options.clone()));
+            (create_id_generator(scheme.scheme.clone(), schema.clone()), Some(options.clone()));
         let (dataset, parse_options) = (self.dataset.clone(), options.parsing);
         let prepare_batch = move |batch| {
             unchecked_options.take().inspect(|options| warn_of_absent_columns(options, "standard input"));
@@ -119,7 +121,8 @@ impl IngestArguments {
         };
         let batches = start_reader(units, prepare_batch, progress.clone());
         let mut summary = Summary::default();
-        let outcome = send_batches(client, &self.dataset, batches, &mut summary, progress).await;
+        let outcome =
+            send_batches(client, &self.dataset, (scheme, &first_schema, &key), batches, &mut summary, progress).await;
         self.input.report_rejected_rows(options)?;
         outcome.with_context(|| {
             format!("stopped after {} events; sending the same input again adds no duplicates", summary.event_count)
@@ -174,6 +177,7 @@ fn start_reader(
 async fn send_batches(
     client: &Client,
     dataset: &str,
+    (mut scheme, schema, key): (FeedScheme, &Schema, &DeclaredKey),
     batches: Receiver<Result<EventBatch>>,
     summary: &mut Summary,
     progress: ProgressBar,
@@ -192,7 +196,12 @@ async fn send_batches(
         if batches.iter().all(EventBatch::is_empty) {
             continue;
         }
+        ensure!(
+            !scheme.refresh((client, dataset), &batches, (schema, key)).await?,
+            "a restore or the load of an export has changed how dataset {dataset:?} identifies rows without an event_id"
+        );
         let commit = client.send_events(dataset, Format::Arrow.content_type(), body, None).await?;
+        scheme.record_commit(&batches, key);
         summary.add_batch(commit, &batches);
         progress.set_message(format!("{} events", format_count(summary.event_count)));
     }

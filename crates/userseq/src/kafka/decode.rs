@@ -11,7 +11,7 @@ use userseq_formats::{Error, ReadOptions, read_stream};
 use userseq_model::{EventBatch, GeneratedId, IdScheme, Schema, SourceId};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// The bits of a generated id's number that have the checksum of its message. Each takes a bit of storage in every such event.
+/// The bits of a generated id's number that have the checksum of its message, if the topic has no id. Each takes a bit of storage.
 const CHECKSUM_BIT_COUNT: u32 = 16;
 /// The bits of the offset that fit beside them.
 const OFFSET_MASK: u64 = (1 << (62 - CHECKSUM_BIT_COUNT)) - 1;
@@ -30,13 +30,21 @@ impl fmt::Display for InvalidMessage<'_> {
     }
 }
 
+/// What the generated id of a message depends on, besides the name of its topic, its partition and its offset.
+#[derive(Clone, Copy)]
+pub(super) struct IdSource<'a> {
+    /// See [`TopicReader::hash_topic_id`](super::reader::TopicReader::hash_topic_id).
+    pub topic_id: Option<u32>,
+    pub scheme: &'a IdScheme,
+}
+
 /// Returns the events of the valid `messages`, and the other messages, both in order. The first valid message that
 /// needs a type or a parse setting decides it for the messages after it.
 pub(super) fn decode_messages<'a>(
     messages: &[&'a OwnedMessage],
     options: &ReadOptions,
     schema: &Schema,
-    scheme: &IdScheme,
+    id_source: IdSource,
 ) -> (Vec<EventBatch>, Vec<InvalidMessage<'a>>) {
     let (mut batches, mut invalid_messages) = (Vec::new(), Vec::new());
     let mut schema = schema.clone();
@@ -44,7 +52,7 @@ pub(super) fn decode_messages<'a>(
     let mut pending_groups = Vec::from_iter((!messages.is_empty()).then_some(messages));
     while let Some(group) = pending_groups.pop() {
         let outcome = parse_messages(group, options, &schema).and_then(|mut events| {
-            assign_generated_ids(&mut events, group, scheme)?;
+            assign_generated_ids(&mut events, group, id_source)?;
             let mut widened_schema = schema.clone();
             let properties = events.iter().flat_map(EventBatch::iter_properties);
             widened_schema.widen(properties).map_err(|error| error.to_string())?;
@@ -65,12 +73,12 @@ pub(super) fn decode_messages<'a>(
     (batches, invalid_messages)
 }
 
-/// Identifies each row without an `event_id` by the topic name, partition, offset and checksum of its message. Unlike the id of a
-/// topic, the checksum tells topics of one name apart on any broker, and no upgrade changes it. Release 0.5.0 had none.
+/// Identifies each row without an `event_id` by the topic, partition and offset of its message. Topics of one name differ in their
+/// ids or, on brokers that have none, in the checksums of their messages. Release 0.5.0 took all topics of one name for one.
 fn assign_generated_ids(
     batches: &mut [EventBatch],
     mut messages: &[&OwnedMessage],
-    scheme: &IdScheme,
+    IdSource { topic_id, scheme }: IdSource,
 ) -> Result<(), String> {
     let row_count: usize = batches.iter().map(EventBatch::len).sum();
     // A message is one line, and so at most one row.
@@ -82,14 +90,18 @@ fn assign_generated_ids(
         let batch_messages = messages.split_off(..batch.len()).expect("each row has a message");
         batch.event_ids.assign_missing(|row| {
             let (message, partition) = (batch_messages[row], batch_messages[row].partition());
-            let hash_source =
-                || SourceId::from_parts(&[b"kafka", message.topic().as_bytes(), &partition.to_le_bytes()]);
+            let is_legacy = scheme.is_legacy(batch.timestamps[row]);
+            let topic_id = topic_id.filter(|_| !is_legacy).map(u32::to_le_bytes);
+            let hash_source = || {
+                let parts: [&[u8]; 3] = [b"kafka", message.topic().as_bytes(), &partition.to_le_bytes()];
+                SourceId::from_parts(&Vec::from_iter(parts.into_iter().chain(topic_id.as_ref().map(|id| &id[..]))))
+            };
             let mut number = message.offset().cast_unsigned();
-            if !scheme.is_legacy(batch.timestamps[row]) {
+            if topic_id.is_none() && !is_legacy {
                 let checksum = xxh3_64(message.payload().unwrap_or_default()) >> (u64::BITS - CHECKSUM_BIT_COUNT);
                 number = (number & OFFSET_MASK) << CHECKSUM_BIT_COUNT | checksum;
             }
-            GeneratedId { source: *sources.entry(partition).or_insert_with(hash_source), number }
+            GeneratedId { source: *sources.entry((partition, topic_id)).or_insert_with(hash_source), number }
         });
     }
     Ok(())

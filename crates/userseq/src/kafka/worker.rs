@@ -11,13 +11,12 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use userseq_client::{Client, ClientError};
 use userseq_formats::{Format, encode_live_body};
-use userseq_model::{
-    ErrorCode, EventBatch, IdScheme, IdentityDeclaration, OffsetRange, OffsetUpdate, RESERVED_COLUMNS, Schema,
-};
+use userseq_model::{ErrorCode, EventBatch, IdentityDeclaration, OffsetRange, OffsetUpdate, RESERVED_COLUMNS, Schema};
 
 use super::Consumer;
-use super::decode::{InvalidMessage, decode_messages};
+use super::decode::{IdSource, InvalidMessage, decode_messages};
 use super::reader::{Position, Positions, TopicReader, compute_positions};
+use crate::feed_scheme::FeedScheme;
 
 /// A commit compares only the offsets that it advances, so all of them are compared at this interval.
 const OFFSET_CHECK_INTERVAL: Duration = Duration::from_secs(5);
@@ -91,14 +90,14 @@ impl Worker {
         let ((sender, mut batches), mut reading) = (mpsc::channel(1), JoinSet::new());
         reading.spawn(read_batches(reader, self.consumer.stops_at_end, sender));
         let mut last_check_time = Instant::now();
-        let (mut stored_topic_id, scheme) = (None, self.client.get_id_scheme(&self.consumer.dataset).await?);
+        let (mut stored_topic_id, mut scheme) = (None, FeedScheme::fetch(&self.client, &self.consumer.dataset).await?);
         while let Some(MessageBatch { messages, positions, topic_id, is_verified }) = batches.recv().await {
             // At offset 0, a recreated topic has no messages to skip.
             let has_advanced = positions.values().any(|position| position.next_offset > 0);
             if let Some(topic_id) = topic_id.filter(|id| has_advanced && stored_topic_id != Some(*id)) {
                 stored_topic_id = self.consumer.check_topic_id(topic_id, is_verified).await?;
             }
-            self.commit_batch(&messages, &scheme, &positions, stored_positions).await?;
+            self.commit_batch(&messages, (topic_id, &mut scheme), &positions, stored_positions).await?;
             if last_check_time.elapsed() >= OFFSET_CHECK_INTERVAL {
                 match self.fetch_positions().await {
                     Ok(positions) if positions != *stored_positions => return Ok(false),
@@ -122,7 +121,7 @@ impl Worker {
     async fn commit_batch(
         &self,
         messages: &[OwnedMessage],
-        scheme: &IdScheme,
+        (topic_id, scheme): (Option<u32>, &mut FeedScheme),
         positions: &Positions,
         stored_positions: &mut Positions,
     ) -> Result<()> {
@@ -138,7 +137,7 @@ impl Worker {
                 group_positions.iter_mut().for_each(|(partition, position)| *position = positions[partition]);
             }
             let ranges = list_advances(stored_positions, &group_positions);
-            if self.commit_messages(group, scheme, &ranges, &mut dead_letters).await? {
+            if self.commit_messages(group, (topic_id, &mut *scheme), &ranges, &mut dead_letters).await? {
                 stored_positions.extend(group_positions);
             } else {
                 let (first_half, second_half) = group.split_at(group.len() / 2);
@@ -146,7 +145,7 @@ impl Worker {
             }
         }
         for ranges in list_advances(stored_positions, positions).chunks(OffsetUpdate::MAX_PARTITION_COUNT) {
-            self.commit_events(Vec::new(), ranges).await?;
+            self.commit_events(&[], ranges).await?;
             stored_positions.extend(ranges.iter().map(|range| (range.partition, positions[&range.partition])));
         }
         Ok(())
@@ -156,7 +155,7 @@ impl Worker {
     async fn commit_messages(
         &self,
         messages: &[OwnedMessage],
-        scheme: &IdScheme,
+        (topic_id, scheme): (Option<u32>, &mut FeedScheme),
         ranges: &[OffsetRange],
         dead_letters: &mut DeadLetters,
     ) -> Result<bool> {
@@ -164,17 +163,24 @@ impl Worker {
         let (mut schema, identity) = self.fetch_definition().await?;
         loop {
             let pending_messages = list_pending_messages(messages, dead_letters);
+            let id_source = IdSource { topic_id, scheme: &scheme.scheme };
             let (batches, invalid_messages) = tokio::task::block_in_place(|| {
-                decode_messages(&pending_messages, &self.consumer.options, &schema, scheme)
+                decode_messages(&pending_messages, &self.consumer.options, &schema, id_source)
             });
             if messages.len() > 1 && count_cells(&batches) > MAX_CELL_COUNT {
                 return Ok(false);
             }
             let Consumer { dataset, options, .. } = &*self.consumer;
+            if scheme.refresh((&self.client, dataset), &batches, (&schema, &identity.key)).await? {
+                continue;
+            }
             options.parsing.check_live_rows((dataset, &identity), &schema.parsing, &batches)?;
             self.reject_messages(&invalid_messages, dead_letters).await?;
             let is_empty = batches.iter().all(EventBatch::is_empty);
-            let Err(error) = self.commit_events(batches, ranges).await else { return Ok(true) };
+            let Err(error) = self.commit_events(&batches, ranges).await else {
+                scheme.record_commit(&batches, &identity.key);
+                return Ok(true);
+            };
             let code = get_error_code(&error);
             if is_empty || !matches!(code, Some(ErrorCode::InvalidRequest | ErrorCode::TooLarge | ErrorCode::Conflict))
             {
@@ -198,10 +204,10 @@ impl Worker {
         Ok((dataset.to_schema(), dataset.identity))
     }
 
-    async fn commit_events(&self, batches: Vec<EventBatch>, ranges: &[OffsetRange]) -> Result<()> {
+    async fn commit_events(&self, batches: &[EventBatch], ranges: &[OffsetRange]) -> Result<()> {
         let Consumer { dataset, source, summary, options, topic, .. } = &*self.consumer;
         // The explicit occurrence keeps an event's identity independent of where the batch was cut.
-        let body = tokio::task::block_in_place(|| encode_live_body(&batches))?.into();
+        let body = tokio::task::block_in_place(|| encode_live_body(batches))?.into();
         let update = OffsetUpdate { source: source.clone(), partitions: ranges.to_vec() };
         let commit = self.client.send_events_with_offsets(dataset, Format::Arrow.content_type(), body, &update).await?;
         let mut summary = summary.lock();

@@ -49,7 +49,8 @@ impl IngestArguments {
     async fn try_send_batch(&self, client: &Client, batches: &[EventBatch]) -> Result<Option<Summary>> {
         let (key, mut summary) = (client.get_dataset(&self.dataset).await?.identity.key, Summary::default());
         let history = PartHistory::from_batches(batches, &key).finish();
-        if batches.is_empty() || !history.loaded.has_common_id() {
+        // Only a load compares the generated ids of an export with the stored ones.
+        if batches.is_empty() || !history.loaded.has_common_id() || batches.iter().any(EventBatch::has_exported_ids) {
             return Ok(batches.is_empty().then_some(summary));
         }
         let mut batches = batches.to_vec();

@@ -1,0 +1,11 @@
+# Ties of a batch choose stored events greedily (open)
+
+**Found by** a tester who read the changes to event identity.
+
+**How it shows.** A file has two ties, of which one has the key. A batch repeats both with other kinds of ids, and its first row equals the second tie. 3 events count as 4, with the `identity_warning`. It is the overcount of the seed 106 of `test_true_events`.
+
+**Cause.** Equal rows choose first, although another row may match only that stored event.
+
+**Why it is open.** It needs a maximum matching, and three kinds of ids among the ties of one user, timestamp and type.
+
+**Test.** `identity/test_repeats_choose_greedily.py` (xfail).
