@@ -1,4 +1,4 @@
-"""A user with ten million events of many types must not make an attribution miss ten seconds."""
+"""A user with ten million events of many types must not make a query miss ten seconds."""
 
 import numpy
 import pyarrow
@@ -16,7 +16,14 @@ ATTRIBUTION = {
     "models": ["markov"],
     "breakdown": ["channel"],
 }
-OPEN_BUG = pytest.mark.xfail(
+PATHS = {
+    "type": "paths",
+    "anchor": {"event": "type3"},
+    "events": {"where": [{"property": "channel", "op": "eq", "value": 1}]},
+    "label": "channel",
+}
+SLOW_PATHS = pytest.mark.xfail(raises=pytest.fail.Exception, reason="Skipping repeats costs more with each event type")
+SLOW_ATTRIBUTION = pytest.mark.xfail(
     raises=pytest.fail.Exception, reason="Over 128 event types shorten each part of a series, which visits them all"
 )
 
@@ -36,14 +43,22 @@ def write_bot_events(path, type_count):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("type_count", [pytest.param(1000, marks=OPEN_BUG), 100])
-def test_markov_attribution_of_bot_takes_under_ten_seconds(type_count):
+@pytest.mark.parametrize(
+    ("query", "type_count"),
+    [
+        pytest.param(ATTRIBUTION, 1000, marks=SLOW_ATTRIBUTION),
+        (ATTRIBUTION, 100),
+        pytest.param(PATHS, 1000, marks=SLOW_PATHS),
+        (PATHS, 100),
+    ],
+)
+def test_query_of_bot_takes_under_ten_seconds(query, type_count):
     """One thread scans the bot, so its CPU time is a lower bound of the latency. The trigger is 1,000 event types."""
     with Cluster(1, node_options=["--memory-limit", "4GB"]) as cluster:
         events_path = cluster.directory / "events.parquet"
         write_bot_events(events_path, type_count)
         cluster.run_checked_command("load", "ads", events_path)
-        status, answer = cluster.query("ads", ATTRIBUTION, timeout=70)
+        status, answer = cluster.query("ads", query, timeout=70)
     assert status in {200, 504}, answer
     outcome = answer["stats"]["cpu_seconds"] if status == 200 else answer
     print(outcome)
