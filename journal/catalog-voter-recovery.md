@@ -16,7 +16,7 @@ and D, none of which has e yet. B then acknowledges e, and A commits it with {A,
 lost. A quorum that is still being collected need not intersect the survey *in time*. Only its collector knows of it, so
 the survey must include every possible collector.
 
-The cost, until 0.6.0: after a power loss of a five-voter cluster in which one voter never returns, the other four wait for an
+The cost: after a power loss of a five-voter cluster in which one voter never returns, the other four wait for an
 override. While a majority keeps running there is no cost, because the leader replaces the dead voter and the survey then
 follows the new membership.
 
@@ -89,7 +89,7 @@ only evidence: the leader and V commit e, the leader dies, and nothing tells V's
 | The same, checked against the boot id in the catalog | Rejected on paper: B acknowledges entries before its boot is registered. |
 | **The same, with a lineage that running voters confirm** | Chosen. A boot without a usable record draws a new lineage and must ask every voter, so each has heard of it. Whoever still knows the old one confirms that no such boot came between. |
 | Keep the others' lineages in that storage too, for a restart of all processes | Rejected: two stopped voters that an override left behind would confirm each other. |
-| With five voters, four durably refuse the silent one's messages until it restarts its Raft instance | Would cover a power loss of a large cluster. It needs a further durable file and the joint memberships in every status, and a permanent refusal can leave no electable voter. [Built later](#continuing-without-a-voter). |
+| With five voters, four durably refuse the silent one's messages until it restarts its Raft instance | Would cover a power loss of a large cluster. It needs a further durable file and the joint memberships in every status, and a permanent refusal can leave no electable voter. [Built and undone](#continuing-without-a-voter). |
 
 The record costs one small write to `/dev/shm` per sync of the log. A fence deletes it, so a fenced voter still asks everyone.
 
@@ -98,23 +98,32 @@ lineage, and one of six seeds waited. The same gap was unsafe the other way roun
 confirm it after its promotion. Only voters now remember lineages, and they exchange them once promoted. Without the comparison of
 the log, or of the lineage, a scripted case fails on all six of its seeds.
 
-What still waited: a restart of the *machine* in the seconds before a dead voter of three is replaced, and restarts that leave no
+What still waits: a restart of the *machine* in the seconds before a dead voter of three is replaced, and restarts that leave no
 majority running.
 
 ## Continuing without a voter
 Three cases still stopped all writes although only one replica was lost: a power loss beside a dead voter, beside a read-only disk, and an upgrade beside a full one.
 
-**A dead voter of five.** At most one disk is old, so of the three voters of a finished quorum, one of the four that answer still has its entry or vote.
-Only the counterexample above remains: a quorum that the silent voter A is still collecting. The generations of 0.4.0 turned out to be the durable file that was missing.
-The four save a generation *of A* that no process has, and report their logs afterwards. They then refuse A, which restarts when it learns of that and so drops what it had counted.
+**A dead voter of five: built in 8226c1e3, and undone.** If at most one disk is old, then of the three voters of a finished quorum, one of the four that answer still has its entry or vote.
+Only the counterexample above seemed to remain: a quorum that the silent voter A is still collecting. So after 4 s without a leader, the four saved a generation *of A* that no process has,
+and then reported their logs. They refused A until it restarted. A fenced voter saved a generation that forbade this, so that the survivor of an override was not excluded.
+With 15 processes of a debug build, the first commit came 8.5 s after the restart (one run).
 
-- A restarted voter excludes A only after 4 s, and only while no voter has a leader. Otherwise one cut link would restart a healthy leader.
-- All four must hold their logs, and name the same exclusion. With a lower one, a voter would accept a later process of A.
-- The first design let four voters exclude the survivor of a quorum override, and continue the old history beside it. A fenced voter now saves a generation that
-  says so, which forbids exclusions until it has heard from everyone. If the override reached only its survivor, nothing can tell the other four.
-  At first the others saved that generation too. The simulation showed that those syncs made an override on slow disks time out, so it is now only reported.
-- With 15 real processes of a debug build, the first commit came 8.5 s after the restart (one run, on a busy machine).
-- The cost: two old disks *and* a dead voter, which is outside the fault model, used to wait and may now lose a commit.
+A tester then lost acknowledged commits in two runs of 15 nodes, in which 0.5.0 waits and loses nothing:
+
+1. **Two old disks and a late voter.** The leader and two followers commit a batch. All stop, those two return with earlier copies of their disks, and the leader starts 20 s late.
+   The four exclude it and overwrite its log. One zone that is restored from snapshots suffices, since five voters in three zones put two in one.
+2. **Four former voters after an override.** Four die, and the operator overrides the quorum on the fifth. After a later power loss the four boot first. The override never reached them, so they exclude the
+   survivor and acknowledge a batch in the old history, which is gone once the others start. No disk is old, and no link is cut.
+
+The author knew both, and judged them to be outside the fault model. The wrong guess was that they need a voter that is dead for good, or a partition: a slow boot is enough.
+A loss is worse than the wait, so the wait is back. A safe design would need evidence that the four do not have:
+
+- against the first, a witness of each commit that is not restored with the voters' disks, and is written before the acknowledgement;
+- against the second, a witness of each override, such as a majority of all members that must confirm the membership before an exclusion and record an override before it takes effect.
+  That would refuse an override after the loss of most nodes.
+
+A longer timeout only makes both rarer. An operator's statement that the fifth is gone is what `override-quorum` already is.
 
 **A voter that cannot write.** Its log is readable, and it had to save the generation only so as not to form a quorum with a superseded process later. Instead it now stops Raft and
 deletes its restart record, so its next start asks the others. It is asked last, and counts only if a majority had saved the generation before. A node that cannot
@@ -122,9 +131,6 @@ start on such a disk serves this status and nothing else, and writes no file.
 
 That alone would still have waited whenever this voter had the most advanced log, as a former leader often has. While there is no leader, a restarted
 voter therefore copies the end of the most advanced log before it starts.
-
-Nine bugs were planted, one for each of these rules and for the repeated erasures, and each fails a scripted test. One script was dropped. It replayed the counterexample, but passed without
-the exclusion too, since a leader that reaches no majority already stops sending. So the tests show that the exclusion is saved and stops A, not that a commit is lost without it.
 
 **Why three voters cannot continue beside a dead one.** Take nodes A, V and B, and two runs.
 
@@ -141,5 +147,5 @@ copy of the write among the reachable nodes, nothing could be recovered even if 
 | Other nodes record each voter's position in the background | It narrows run 2 to copies that are younger than the record, and is unsafe for those. |
 | Other nodes record it before each acknowledgement | Safe, but that is a vote without a log: the same syncs as five voters, and the entry may still be gone. With four or five nodes, A and V can be the only ones outside a lost zone, so run 2 remains. |
 | Replace the dead voter automatically | Already done within seconds while there is a leader. Without one, it is the decision that V and B cannot take. |
-| Five voters from 6 nodes, not 15 | It would extend the fix to those clusters, and the simulation draws that setting. Five of six nodes would sync every commit, and the choice of writers and the query shares both avoid voters. Not measured, and not changed. |
-| Seven voters, to restart beside a lost zone | Five spread over three zones lose two with one zone, and then wait. Seven lose three, which leaves a bare majority and no spare copy, so they would wait too. |
+| Five voters from 6 nodes, not 15 | It helps only together with an exclusion. Five of six nodes would sync every commit, and the choice of writers and the query shares both avoid voters. Not measured, and not changed. |
+| Seven voters, to restart beside a lost zone | Five spread over three zones lose two with one zone, and then wait. Seven lose three, which leaves a bare majority and no spare copy, so they would wait even with an exclusion. |

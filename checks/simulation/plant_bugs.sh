@@ -52,7 +52,6 @@ plant_bug "restart record accepts an old disk" catalog/src/raft/restart_record.r
   'position.last_log_id >= recorded.last_log_id' 'true'
 plant_bug "restart record accepts any lineage" catalog/src/raft/recovery.rs \
   'status.lineages[&voter_id] == lineage' 'status.lineages[&voter_id] == lineage || true'
-plant_bug "silent voter of five awaited" catalog/src/raft/exclusion.rs 'VOTER_COUNT: usize = 4' 'VOTER_COUNT: usize = 6'
 plant_bug "one copy acknowledged" catalog/src/state/members.rs '.take(2).count().max(1)' '.take(1).count().max(1)'
 plant_bug "voters not announced" catalog/src/invitation.rs 'identity.adopt_voters(voters)' '()'
 plant_bug "former voter starts after an override" catalog/src/raft/lifecycle.rs \

@@ -1,12 +1,12 @@
-# Four of five voters waited for the dead one after a power loss
+# Four of five voters wait for the dead one after a power loss
 
-A documented exception to the promise that one lost replica stops nothing.
+Open. A documented exception to the promise that one lost replica stops nothing.
 
-**How it showed.** If a cluster restarted and one voter did not return, writes failed with `no_quorum` until an operator overrode the quorum.
+**How it showed.** If a cluster restarts and one voter does not return, writes fail with `no_quorum` until it starts or an operator overrides the quorum.
 
-**Cause.** A restarted voter asked every other one, since any of them may be collecting a quorum that includes an acknowledgement which it has forgotten.
+**Cause.** A restarted voter asks every other one, since any of them may be collecting a quorum that includes an acknowledgement which it has forgotten.
 
-**Fix.** The four durably supersede the fifth. [Restarted voters](../catalog-voter-recovery.md#continuing-without-a-voter) has the argument, and the proof that three voters cannot continue.
+**Failed attempt.** In 8226c1e3 the four excluded the fifth. A tester lost acknowledged commits with it in two ways, so it was undone before any release.
+[Restarted voters](../catalog-voter-recovery.md#continuing-without-a-voter) has both, and what a safe design needs.
 
-**Tests.** `crates/catalog/tests/cluster/exclusion.rs`, `acknowledged_commits_survive_restarts_beside_a_silent_voter`, and
-`five_voters_restart_without_the_leader_and_with_an_old_disk` in the simulation.
+**Tests.** `test_cluster_restarts_without_its_leader` is expected to fail. `checks/regressions/faults/test_exclusion_of_silent_voter.py` has the two losses, and passes.

@@ -14,6 +14,6 @@ made no further call after that, so B never learned it and could not confirm it.
 one history V's disk is current, and the third voter W has every commit. In another, L and V committed an entry that W lacks, and V
 was then restored from an earlier copy. V and W hold the same bytes in both. If they continue in the first, they lose an
 acknowledged commit in the second, which is within the fault model. Only a commit on all three voters would separate the two, and
-then no voter could fail. Five voters [exclude the dead one](../catalog-voter-recovery.md#continuing-without-a-voter).
+then no voter could fail. For five voters, an exclusion of the dead one was [built and undone](../catalog-voter-recovery.md#continuing-without-a-voter).
 
 **Test.** `a_process_restarts_beside_a_dead_voter_after_it_missed_the_restart_of_the_third` in the simulation.

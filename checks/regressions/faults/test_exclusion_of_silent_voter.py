@@ -1,4 +1,4 @@
-"""Four restarted voters that exclude the fifth lose no acknowledged write."""
+"""Four restarted voters do not exclude a silent fifth, which would lose acknowledged writes."""
 
 import shutil
 import signal
@@ -46,15 +46,7 @@ def list_users(cluster, index):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "old_disk_count",
-    [
-        1,
-        pytest.param(
-            2, marks=pytest.mark.xfail(raises=pytest.fail.Exception, reason="The excluded voter has the only copy")
-        ),
-    ],
-)
+@pytest.mark.parametrize("old_disk_count", [1, 2])
 def test_restart_with_old_disks_before_leader(old_disk_count):
     """Steps: copy the disks of `old_disk_count` followers. Pause two others, commit a batch, and kill every node.
     Restore the copies, and start every node, the leader 20 s after the others.
@@ -86,15 +78,7 @@ def test_restart_with_old_disks_before_leader(old_disk_count):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "is_survivor_late",
-    [
-        pytest.param(
-            True, marks=pytest.mark.xfail(raises=pytest.fail.Exception, reason="Former voters exclude the survivor")
-        ),
-        False,
-    ],
-)
+@pytest.mark.parametrize("is_survivor_late", [True, False])
 def test_former_voters_form_no_second_quorum_after_restart(is_survivor_late):
     """Steps: kill four of five voters, override the quorum, commit a batch, and kill every node. Start the four, and
     send them a batch. The other nodes start after that if `is_survivor_late`, and else before. No link is cut.

@@ -234,9 +234,6 @@ fn former_voters_form_no_second_quorum_after_an_override() {
         let [dead, first_restarted, second_restarted, survivor] = [1, 2, 3, 4].map(|offset| (non_voter + offset) % 6);
         client.ingest(10).await;
         inject_fault(cluster, &[dead], &Fault::EmptyDisk, async {
-            // Without it, the restarted voters would exclude the dead one, and need no override.
-            let partition = Fault::create_isolation(vec![second_restarted]);
-            partition.begin(cluster, first_restarted);
             inject_fault(cluster, &[first_restarted, second_restarted], &POWER_LOSS, async {}).await;
             simulation.start_workload(Duration::from_millis(200));
             sleep_seconds(10).await;
@@ -248,7 +245,6 @@ fn former_voters_form_no_second_quorum_after_an_override() {
             let override_applied = wait_for_state(cluster, "the override", |state| state.position.term >= 1_000);
             let slow_disk = Fault::SlowDisk(Duration::from_secs(1));
             inject_fault(cluster, &cluster.list_machines(), &slow_disk, override_applied).await?;
-            partition.end(cluster, first_restarted);
             sleep_seconds(20).await;
             cluster.network.heal();
             Ok(())

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use userseq_model::ErrorCode;
-use userseq_simulation::{Crash, Fault, Interference, Simulation, inject_fault, wait_until};
+use userseq_simulation::{Crash, Fault, Interference, Simulation, inject_fault};
 
 use crate::support::*;
 
@@ -251,29 +251,5 @@ fn a_node_that_can_open_no_connections_is_declared_down() {
         wait_for_state(cluster, "the verdict", |state| !state.is_up(node_id)).await?;
         cluster.network.heal();
         Ok(())
-    });
-}
-
-#[test]
-fn five_voters_restart_without_the_leader_and_with_an_old_disk() {
-    check_script(async |simulation| {
-        simulation.cluster.configure(|config| config.catalog.five_voter_node_count = 6);
-        let (client, cluster) = (simulation.start(6).await?, &simulation.cluster);
-        wait_for_state(cluster, "five voters", |state| state.voters.iter_peers().count() == 5).await?;
-        simulation.wait_until_converged().await?;
-        let leader = find_leader(cluster)?;
-        let others = Vec::from_iter((0..6).filter(|index| *index != leader));
-        let old_disk = Fault::OldDisk(cluster.get_disk(others[0]).fork());
-        client.ingest(10).await;
-        inject_fault(cluster, &[leader], &POWER_LOSS, async {
-            inject_fault(cluster, &others[1..], &POWER_LOSS, inject_fault(cluster, &others[..1], &old_disk, async {}))
-                .await;
-            wait_until("a quorum", async || {
-                Ok(cluster.call(others[0], |node| async move { Ok(node.catalog().read_linearizable().await?) }).await?)
-            })
-            .await
-            .map(drop)
-        })
-        .await
     });
 }

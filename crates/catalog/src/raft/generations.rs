@@ -3,8 +3,7 @@
 //!
 //! Invariants:
 //! - A lineage that follows another takes part in Raft only after every other voter has saved its [`Generation`] and then
-//!   reported its log. Every quorum of the earlier process includes such a voter. [`super::exclusion`] and
-//!   [`super::read_only`] have the two exceptions.
+//!   reported its log. Every quorum of the earlier process includes such a voter. [`super::read_only`] has the exception.
 //! - A voter acknowledges no request and accepts no reply of a generation below the saved one. So its report includes all
 //!   that the earlier process can have committed with it, or that it can commit with that process.
 //! - Every Raft request carries the sender's generations, and the recipient saves them first. A voter that is promoted
@@ -38,17 +37,6 @@ pub(super) struct Generation {
     pub lineage: Lineage,
     /// A membership that includes the voter. Only a later one can have removed it.
     since: Position,
-}
-
-impl Generation {
-    /// Returns a generation above `previous`.
-    pub fn create_successor(previous: Option<Self>, lineage: Lineage, since: Position) -> Self {
-        Self { number: previous.map_or(0, |generation| generation.number) + 1, lineage, since }
-    }
-
-    pub fn is_exclusion(&self) -> bool {
-        self.lineage == Lineage::EXCLUDED
-    }
 }
 
 pub(super) type Generations = BTreeMap<VoterId, Generation>;
@@ -123,8 +111,9 @@ pub(super) async fn preallocate_files(context: &Context) {
 
 /// Saves and returns a generation for `lineage` of this node's voter `id`, above every one that the node knows.
 pub(super) async fn create_generation(context: &Context, id: VoterId, lineage: Lineage) -> io::Result<Generation> {
+    let number = context.voter.generations.get(id).map_or(0, |generation| generation.number) + 1;
     let since = context.identity.get().voter.map(|role| role.since).unwrap_or_default();
-    let generation = Generation::create_successor(context.voter.generations.get(id), lineage, since);
+    let generation = Generation { number, lineage, since };
     save_generations(context, &Generations::from([(id, generation)])).await.map(|()| generation)
 }
 

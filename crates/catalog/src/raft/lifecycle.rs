@@ -14,10 +14,9 @@ use std::sync::{Arc, OnceLock};
 use openraft::EntryPayload;
 use openraft::impls::leader_id_adv::LeaderId;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use userseq_runtime::{ClusterId, Environment, NodeId};
 
-use super::exclusion::EXCLUSION_TIMEOUT_FACTOR;
 use super::generations::{Generation, GenerationFile, create_generation, load_generations, preallocate_files};
 use super::log_file::{self, Operation};
 use super::log_store::LogStore;
@@ -358,19 +357,12 @@ async fn run_voter(
     environment.spawn(super::redaction::purge_redacted_entries(context.clone(), voter.clone()));
     tokio::select! {
         biased;
-        () = context.voter.generations.wait_until_superseded(id, generation) => Err(describe_supersession(context, id)),
+        () = context.voter.generations.wait_until_superseded(id, generation) => Err(io::Error::other(
+            "another process has started with a copy of this data directory; if it still runs, stop one of the two",
+        )),
         error = leader::lead_when_elected(context, &voter) => Err(error),
         error = log.wait_for_failure() => Err(error),
     }
-}
-
-fn describe_supersession(context: &Context, id: VoterId) -> io::Error {
-    io::Error::other(match context.voter.generations.get(id).as_ref().is_some_and(Generation::is_exclusion) {
-        true => "the other voters have restarted while this one did not answer",
-        false => {
-            "another process has started with a copy of this data directory; if it still runs, stop one of the two"
-        }
-    })
 }
 
 /// Returns a generation for `lineage` that is the highest on every voter, and their statuses from after they saved it.
@@ -440,7 +432,6 @@ async fn collect_statuses(
     id: VoterId,
     is_sufficient: impl Fn(&VoterStatuses) -> bool,
 ) -> VoterStatuses {
-    let exclusion_time = Instant::now() + EXCLUSION_TIMEOUT_FACTOR * context.config.failure_timeout;
     loop {
         let statuses = VoterStatuses::collect(context).await;
         let awaited_addresses =
@@ -453,10 +444,6 @@ async fn collect_statuses(
         context.voter.update(|voter| voter.wait_reason = statuses.describe_wait(context, &awaited_addresses));
         if is_complete {
             return statuses;
-        }
-        if !awaited_addresses.is_empty() && Instant::now() >= exclusion_time {
-            // A failure takes this node out of service.
-            let _ = statuses.exclude_silent_voter(context).await;
         }
         sleep(context.config.heartbeat_interval).await;
     }

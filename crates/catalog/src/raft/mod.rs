@@ -5,7 +5,6 @@
 
 mod checkpoint_file;
 mod elections;
-mod exclusion;
 mod generations;
 mod keys;
 mod lifecycle;

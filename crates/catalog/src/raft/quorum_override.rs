@@ -16,13 +16,11 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use userseq_runtime::Request;
 
-use super::generations::create_generation;
 use super::lifecycle::{Origin, create_sole_membership, launch, remove_record};
 use super::log_file::Operation;
 use super::log_store::LogStore;
 use super::lost_erasures::{self, collect_erasures, repeat_erasures};
 use super::recovery::VoterStatuses;
-use super::restart_record::Lineage;
 use super::{Entry, LogId};
 use crate::context::Context;
 use crate::identity::VoterRole;
@@ -119,8 +117,6 @@ async fn fence_voter(context: Arc<Context>, request: FenceVoter) -> Result<(), C
     let Some((voter_id, _)) = context.voter.get_log() else { return Ok(()) };
     tracing::warn!(node = %context.get_peer(), "this voter stops for the operator's override");
     context.voter.stop().await;
-    // It prevents the exclusion of the survivor. A voter that cannot save it is out of service, and cannot start either.
-    let _ = create_generation(&context, voter_id, Lineage::FENCED).await;
     // Nor may a restart of the process let the voter resume.
     let result = remove_record(&context, voter_id).and_then(|()| launch(&context, voter_id, Origin::Fenced)).await;
     Ok(result.inspect_err(|error| context.take_out_of_service(&format!("catalog storage failed: {error}")))?)

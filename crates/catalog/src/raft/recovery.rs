@@ -2,8 +2,7 @@
 //!
 //! It may have forgotten votes and acknowledgements. Each of them went to a candidate or leader that is itself a
 //! voter, so it asks **every** other voter, adopts the highest vote, and supports no candidate (itself included) whose
-//! log is behind the most advanced one. A dead voter stops being awaited once the leader has replaced it, or after
-//! its [`super::exclusion`].
+//! log is behind the most advanced one. A dead voter stops being awaited once the leader has replaced it.
 //!
 //! An answer counts for the voter whose node id it has. The one exception is a disk that has replaced the voter's at its
 //! address, since the voter's own will never answer. That is then the one lost disk, so no other is an old copy. A
@@ -63,7 +62,7 @@ pub(super) struct VoterStatus {
     /// The lineage that each voter last named to the responder during its current boot, and the responder's own.
     lineages: BTreeMap<VoterId, Lineage>,
     /// Those that the responder had saved before it read `log`.
-    pub generations: Generations,
+    generations: Generations,
     /// Whether the responder leads with a quorum, or receives a leader's entries.
     has_leader: bool,
     /// Whether the responder cannot save generations; see [`super::read_only`].
@@ -212,13 +211,7 @@ impl VoterStatuses {
             sender: context.get_peer(),
             voters: context.get_known_voters(),
             lineage: status.get_own_lineage(),
-            // A quorum override must not wait until every voter has synced the generation of each fenced one.
-            generations: status
-                .generations
-                .clone()
-                .into_iter()
-                .filter(|(_, it)| it.lineage != Lineage::FENCED)
-                .collect(),
+            generations: status.generations.clone(),
         };
         let mut statuses = Self { voters: status.voters.clone(), responses: BTreeMap::new() };
         statuses.responses.insert(context.rpc.address().to_owned(), Ok(status));
@@ -260,9 +253,8 @@ impl VoterStatuses {
 
     /// Returns the addresses whose answers are still needed. If there are none, the voter may start.
     pub fn list_awaited_addresses(&self, context: &Context) -> Vec<String> {
-        let excluded_peer = self.find_excluded_voter().and_then(|id| Some(&self.voters.nodes.get(&id)?.peer));
-        let awaited_peers = self.iter_missing_peers(context).filter(|peer| Some(*peer) != excluded_peer);
-        let mut addresses = BTreeSet::from_iter(awaited_peers.map(|peer| context.addresses.resolve(peer).address));
+        let mut addresses: BTreeSet<String> =
+            self.iter_missing_peers(context).map(|peer| context.addresses.resolve(peer).address).collect();
         // A sole voter cannot tell its own disk from a copy that predates the growth of the cluster.
         if self.is_sole_voter(context) {
             let removed_addresses = context.voter.removed_addresses.lock();
@@ -324,7 +316,7 @@ impl VoterStatuses {
     }
 
     /// Returns the responders that hold the log of a current voter.
-    pub fn iter_voter_statuses(&self) -> impl Iterator<Item = (VoterId, &VoterStatus)> {
+    fn iter_voter_statuses(&self) -> impl Iterator<Item = (VoterId, &VoterStatus)> {
         let log_holders = self.responses.values().flatten().filter_map(|status| Some((status.log?.voter_id, status)));
         log_holders.filter(|(id, _)| self.has_vote(id))
     }
@@ -399,14 +391,9 @@ impl VoterStatuses {
 
     /// Returns the old and the new voters, if the membership is joint and a responder's log has it.
     fn find_joint_sets(&self) -> Option<&[BTreeSet<VoterId>; 2]> {
-        self.find_voter_sets()?.try_into().ok()
-    }
-
-    /// Returns the one or two voter sets of the membership, if a responder's log has it.
-    pub fn find_voter_sets(&self) -> Option<&[BTreeSet<VoterId>]> {
-        let statuses =
+        let mut statuses =
             self.responses.values().flatten().filter(|status| status.voters.position == self.voters.position);
-        statuses.map(|status| status.voter_sets.as_slice()).find(|voter_sets| !voter_sets.is_empty())
+        statuses.find_map(|status| status.voter_sets.as_slice().try_into().ok())
     }
 
     /// Returns whether `peer` votes only in an unfinished change, whose membership has it at the address of `predecessor`.
@@ -440,7 +427,6 @@ impl VoterStatuses {
         let Ok(VoterStatus { log: Some(own_log), generations, .. }) = &self.responses[context.rpc.address()] else {
             return true;
         };
-        let sent_generation = generations.get(&own_log.voter_id).filter(|it| it.lineage != Lineage::FENCED);
-        status.log.is_none() || status.generations.get(&own_log.voter_id) >= sent_generation
+        status.log.is_none() || status.generations.get(&own_log.voter_id) >= generations.get(&own_log.voter_id)
     }
 }

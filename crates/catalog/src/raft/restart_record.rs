@@ -25,14 +25,6 @@ use crate::context::Context;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Lineage(pub u64);
 
-/// No process has these lineages. They are below the random ones, which thus win among generations of one number.
-impl Lineage {
-    /// The other voters have continued without this one; see [`super::exclusion`].
-    pub const EXCLUDED: Self = Self(0);
-    /// The voter was stopped for a quorum override, and has not learned its outcome.
-    pub const FENCED: Self = Self(1);
-}
-
 /// The lineages that each voter has named during this boot, oldest first.
 #[derive(Default)]
 pub(super) struct KnownLineages(Mutex<BTreeMap<VoterId, Vec<Lineage>>>);

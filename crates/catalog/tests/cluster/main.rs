@@ -4,7 +4,6 @@
 mod branches;
 mod commits;
 mod copies;
-mod exclusion;
 mod faults;
 mod format;
 mod harness;
