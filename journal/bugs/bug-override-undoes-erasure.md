@@ -12,7 +12,8 @@ a node without a vote may have received more commits than the surviving voter.
 | **Keep the sequence of the last erasure under each dataset name, and refuse an earlier snapshot** | Chosen. It takes 16 bytes for each name, of which it stores a hash. `--with-erased-users` keeps such backups usable. |
 
 **Fix.** `restore` checks the name of the backup and of its target, before it writes and again before it commits. A backup now names its cluster. Sequences of two
-clusters cannot be compared, so any erasure refuses a backup of another one. A backup of an earlier release is taken for one of this cluster.
+clusters cannot be compared, so any erasure refuses a backup of another one. A backup of an earlier release was first taken for one of this cluster. A tester restored one
+into a new cluster, whose sequences were lower, and an erased user returned. It now counts as one of another cluster.
 
 `override-quorum` first reads the erasures in the newest state of any reachable node, and then proposes them again with their keys. Those that survived change nothing.
 

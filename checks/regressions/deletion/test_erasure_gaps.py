@@ -45,7 +45,7 @@ def test_refused_restore_leaves_no_erased_user(erased_dataset):
 
 
 @pytest.mark.releases
-@pytest.mark.parametrize("release", [mark_open_bug("0.5.0", "Its backups pass for those of this cluster"), None])
+@pytest.mark.parametrize("release", ["0.5.0", None])
 def test_second_restore_of_earlier_release_is_refused_after_erasure(release):
     """Steps: restore a backup of `release` into a new cluster, whose sequences are lower than its snapshot. Erase a user
     there, drop the dataset, and restore it again.

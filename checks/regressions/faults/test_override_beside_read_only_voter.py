@@ -9,8 +9,6 @@ import pytest
 from support.harness import get_binary_path, wait_until
 from support.tmpfs_cluster import TmpfsCluster
 
-OPEN_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="An override ignores a log on an unwritable disk")
-
 
 def remount(path, mode):
     subprocess.run(["mount", "-o", f"remount,{mode}", path], check=True)
@@ -33,7 +31,7 @@ def check_users(cluster, response):
 
 @pytest.mark.extended
 @pytest.mark.usefixtures("private_namespaces")
-@pytest.mark.parametrize("disk_mode", [pytest.param("ro", marks=OPEN_BUG), "rw"])
+@pytest.mark.parametrize("disk_mode", ["ro", "rw"])
 def test_override_keeps_commit_of_read_only_voter(disk_mode):
     """Steps, on three nodes: kill node 0, commit a batch, and kill the others. Remount the disk of node 1 with
     `disk_mode`. Start nodes 0 and 1, and override the quorum, twice if it fails. Make the disk writable, repeat an override that has
@@ -63,7 +61,7 @@ def test_override_keeps_commit_of_read_only_voter(disk_mode):
 
 @pytest.mark.releases
 @pytest.mark.usefixtures("private_namespaces")
-@pytest.mark.parametrize("is_disk_full", [pytest.param(True, marks=OPEN_BUG), False])
+@pytest.mark.parametrize("is_disk_full", [True, False])
 def test_override_in_upgrade_keeps_commit_of_full_voter(is_disk_full):
     """Steps, on three nodes of release 0.5.0: kill node 0, commit a batch, and kill the others. Fill the disk of node 1.
     Start the current build on nodes 0 and 1, and override the quorum. Free the space, and count the users.

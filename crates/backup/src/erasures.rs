@@ -15,11 +15,12 @@ pub(crate) async fn check_no_later_erasure(client: &Client, dataset: &str, plan:
             Err(error) if name != dataset && error.code() == Some(ErrorCode::Forbidden) => continue,
             outcome => outcome?,
         };
-        let is_same_cluster = plan.cluster_id.as_ref().is_none_or(|id| *id == cluster_id);
+        // A backup from before 0.6.0 names no cluster, so its snapshot may be a sequence of another.
+        let is_same_cluster = plan.cluster_id.as_ref().is_some_and(|id| *id == cluster_id);
         if let Some(sequence) = sequence.filter(|sequence| !is_same_cluster || *sequence > plan.snapshot) {
             let reason = match is_same_cluster {
                 true => format!("after snapshot {} of the backup", plan.snapshot),
-                false => "and the backup is from another cluster".to_owned(),
+                false => "and the backup is from another cluster or a release before 0.6.0".to_owned(),
             };
             return Err(BackupError::Refused(format!(
                 "commit {sequence} erased users from dataset {name:?}, {reason}, so the restore may bring them back; \

@@ -1,4 +1,4 @@
-//! Copies the end of the most advanced log to a restarted voter while there is no leader.
+//! Copies the end of the most advanced log to a restarted voter while there is no leader, or to the survivor of an override.
 //!
 //! That voter supports no candidate behind this log, whose own voter may be unable to campaign, as with a full disk.
 //!
@@ -57,6 +57,19 @@ pub(super) async fn fetch_missing_entries(
         }
     }
     Vec::new()
+}
+
+/// Returns the operations that extend `log` to the one at `address`, which ends with `last_log_id`. Returns `None` unless
+/// `log` is a prefix of that one.
+pub(super) async fn fetch_extension(
+    context: &Context,
+    log: &LogStore,
+    address: &str,
+    last_log_id: LogId,
+) -> Option<Vec<Operation>> {
+    let next_index = log.get_last_log_id()?.index + 1;
+    let operations = fetch_suffix(context, log, address, last_log_id).await?;
+    matches!(operations.first()?, Operation::Truncate(index) if *index == next_index).then_some(operations)
 }
 
 /// Reads the log at `address` backward from `last_log_id`, until an entry that `log` has too.

@@ -4,11 +4,13 @@
 //! - The survivor is chosen while every reachable voter is *fenced*: its Raft instance has stopped, and it restarts only
 //!   through `recovery`, which waits for every fence to end and then sees the new membership. So none of them
 //!   acknowledges an entry that the choice did not see.
+//! - The survivor has every entry of the most advanced reachable log. If that is [`super::read_only`], the survivor copies
+//!   its suffix, or the override fails.
 //! - The survivor continues under a new voter id, so no message of a former voter reaches its log.
 
+use std::io;
 use std::sync::Arc;
 
-use futures::TryFutureExt;
 use futures::future::try_join_all;
 use openraft::EntryPayload;
 use openraft::impls::leader_id_adv::LeaderId;
@@ -19,8 +21,10 @@ use userseq_runtime::Request;
 use super::lifecycle::{Origin, create_sole_membership, launch, remove_record};
 use super::log_file::Operation;
 use super::log_store::LogStore;
+use super::log_transfer::fetch_extension;
 use super::lost_erasures::{self, collect_erasures, repeat_erasures};
-use super::recovery::VoterStatuses;
+use super::read_only::restore_closed_log;
+use super::recovery::{VoterStatus, VoterStatuses};
 use super::{Entry, LogId};
 use crate::context::Context;
 use crate::identity::VoterRole;
@@ -47,6 +51,8 @@ impl Request for FenceVoter {
 struct BecomeSoleVoter {
     override_id: u64,
     term: u64,
+    /// The address and the last entry of a read-only log that is ahead of the recipient's.
+    source: Option<(String, LogId)>,
 }
 
 impl Request for BecomeSoleVoter {
@@ -71,25 +77,35 @@ pub(crate) async fn override_quorum(context: Arc<Context>) -> Result<(), Catalog
     let erasures = collect_erasures(&context).await?;
     let override_id = context.environment().generate_random();
     let statuses = fence_reachable_voters(&context, override_id).await?;
-    let survivor =
-        statuses.iter_logs().filter(|(_, log)| log.last_log_id.is_some()).max_by_key(|(_, log)| log.last_log_id);
-    let (address, _) =
-        survivor.ok_or_else(|| CatalogError::NoQuorum("no reachable node holds a Raft log".to_owned()))?;
+    let read_only_addresses = statuses.list_read_only_addresses();
+    let find_most_advanced = |is_read_only: bool| {
+        let logs = statuses.iter_logs().filter(|(address, _)| read_only_addresses.contains(address) == is_read_only);
+        logs.filter_map(|(address, log)| Some((address.clone(), log.last_log_id?))).max_by_key(|(_, log_id)| *log_id)
+    };
+    let (survivor, source) = (find_most_advanced(false), find_most_advanced(true));
+    let (address, last_log_id) = survivor.ok_or_else(|| match &source {
+        Some((address, _)) => describe_read_only_log(address),
+        None => CatalogError::NoQuorum("no reachable node holds a Raft log".to_owned()),
+    })?;
+    let source = source.filter(|(_, log_id)| *log_id > last_log_id);
     let term = statuses.get_highest_vote().map_or(0, |vote| vote.leader_id.term) + TERM_INCREMENT;
-    call_voter(&context, address, &BecomeSoleVoter { override_id, term }).await?;
+    call_voter(&context, &address, &BecomeSoleVoter { override_id, term, source }).await?;
     repeat_erasures(&context, erasures).await
 }
 
-/// Returns statuses whose logs are all fenced.
+/// Returns statuses whose logs are all fenced or read-only.
 async fn fence_reachable_voters(context: &Context, override_id: u64) -> Result<VoterStatuses, CatalogError> {
-    let first_statuses = VoterStatuses::collect(context).await.remove_read_only_voters();
+    let first_statuses = VoterStatuses::collect(context).await;
     let request = FenceVoter { override_id, voters_position: first_statuses.voters.position };
-    try_join_all(first_statuses.iter_log_holders().map(|address| call_voter(context, address, &request))).await?;
-    let statuses = VoterStatuses::collect(context).await.remove_read_only_voters();
+    let read_only_addresses = first_statuses.list_read_only_addresses();
+    let writable_addresses = first_statuses.iter_log_holders().filter(|address| !read_only_addresses.contains(address));
+    try_join_all(writable_addresses.map(|address| call_voter(context, address, &request))).await?;
+    let statuses = VoterStatuses::collect(context).await;
+    let is_stopped = |status: &VoterStatus| status.is_read_only || status.override_id == Some(override_id);
     // A former voter that the newest membership omits is not asked again.
     let is_fenced = |address: &String| {
         let response = statuses.responses.get(address);
-        response.is_none_or(|response| response.as_ref().is_ok_and(|status| status.override_id == Some(override_id)))
+        response.is_none_or(|response| response.as_ref().is_ok_and(is_stopped))
     };
     let are_all_fenced = first_statuses.iter_log_holders().chain(statuses.iter_log_holders()).all(is_fenced);
     are_all_fenced.then_some(statuses).ok_or_else(describe_interruption)
@@ -107,6 +123,27 @@ fn describe_interruption() -> CatalogError {
     CatalogError::NoQuorum("the voters changed during the override; repeat it".to_owned())
 }
 
+fn describe_read_only_log(address: &str) -> CatalogError {
+    CatalogError::NoQuorum(format!(
+        "{address} has the most advanced Raft log, but its disk accepts no writes and no other voter can copy the log; \
+         make that disk writable, or stop that node to give up its commits, and repeat the override"
+    ))
+}
+
+/// Takes this node out of service if `transition` fails. It then still reports its log, which a repeated override needs.
+async fn run_transition(
+    context: &Context,
+    transition: impl Future<Output = io::Result<()>>,
+) -> Result<(), CatalogError> {
+    let previous_log = context.voter.get_log();
+    let Err(error) = transition.await else { return Ok(()) };
+    context.take_out_of_service(&format!("catalog storage failed: {error}"));
+    if let Some(log) = previous_log {
+        restore_closed_log(context, log).await?;
+    }
+    Err(CatalogError::Storage(format!("{}: {error}; repeat the override", context.rpc.address())))
+}
+
 async fn fence_voter(context: Arc<Context>, request: FenceVoter) -> Result<(), CatalogError> {
     let _guard = context.voter.transition_lock.lock().await;
     if context.get_known_voters().position > request.voters_position {
@@ -116,10 +153,13 @@ async fn fence_voter(context: Arc<Context>, request: FenceVoter) -> Result<(), C
     context.environment().spawn(expire_fence(context.clone(), request.override_id));
     let Some((voter_id, _)) = context.voter.get_log() else { return Ok(()) };
     tracing::warn!(node = %context.get_peer(), "this voter stops for the operator's override");
-    context.voter.stop().await;
-    // Nor may a restart of the process let the voter resume.
-    let result = remove_record(&context, voter_id).and_then(|()| launch(&context, voter_id, Origin::Fenced)).await;
-    Ok(result.inspect_err(|error| context.take_out_of_service(&format!("catalog storage failed: {error}")))?)
+    run_transition(&context, async {
+        context.voter.stop().await;
+        // Nor may a restart of the process let the voter resume.
+        remove_record(&context, voter_id).await?;
+        launch(&context, voter_id, Origin::Fenced).await
+    })
+    .await
 }
 
 async fn expire_fence(context: Arc<Context>, override_id: u64) {
@@ -133,17 +173,32 @@ async fn become_sole_voter(context: Arc<Context>, request: BecomeSoleVoter) -> R
     if *context.voter.override_id.lock() != Some(request.override_id) {
         return Err(describe_interruption());
     }
+    let mut extension = None;
+    if let Some((address, last_log_id)) = request.source {
+        let (_, log) = context.voter.get_log().ok_or_else(describe_interruption)?;
+        let operations = fetch_extension(&context, &log, &address, last_log_id).await;
+        extension = Some((operations.ok_or_else(|| describe_read_only_log(&address))?, last_log_id));
+    }
     tracing::warn!(node = %context.get_peer(), "the operator makes this node the sole voter");
-    let result = restart_as_sole_voter(&context, request.term).await;
-    Ok(result.inspect_err(|error| context.take_out_of_service(&format!("catalog storage failed: {error}")))?)
+    run_transition(&context, restart_as_sole_voter(&context, request.term, extension)).await
 }
 
-async fn restart_as_sole_voter(context: &Arc<Context>, term: u64) -> std::io::Result<()> {
+/// `extension` has the operations that append a read-only voter's entries, and the id of the last one.
+async fn restart_as_sole_voter(
+    context: &Arc<Context>,
+    term: u64,
+    extension: Option<(Vec<Operation>, LogId)>,
+) -> io::Result<()> {
     context.voter.stop().await;
     let environment = context.environment().create_child();
     let (id, log) = (VoterId(environment.generate_random()), LogStore::open(&environment, context.disk.clone()).await?);
-    let index = log.get_last_log_id().map_or(0, |log_id| log_id.index + 1);
-    let (mut operations, voters) = create_sole_membership(context, id, Position { term, index });
+    let (mut operations, last_log_id) = match extension {
+        Some((operations, last_log_id)) => (operations, Some(last_log_id)),
+        None => (Vec::new(), log.get_last_log_id()),
+    };
+    let index = last_log_id.map_or(0, |log_id| log_id.index + 1);
+    let (membership_operations, voters) = create_sole_membership(context, id, Position { term, index });
+    operations.extend(membership_operations);
     let log_id = LogId { leader_id: LeaderId { term, node_id: id.0 }, index: index + 1 };
     operations.push(Operation::Append(vec![Entry {
         log_id,

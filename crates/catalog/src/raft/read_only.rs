@@ -10,16 +10,31 @@ use std::sync::Arc;
 
 use super::generations::load_generations;
 use super::lifecycle::{LocalVoter, is_log_outdated, open_log, remove_record};
+use super::log_store::LogStore;
 use super::{log_transfer, recovery};
+use crate::VoterId;
 use crate::context::Context;
 
 /// Stops this node's voter, which has failed to save a generation, and keeps its log in memory.
 pub(super) async fn make_read_only(context: Arc<Context>) -> io::Result<()> {
     let _guard = context.voter.transition_lock.lock().await;
+    stop_voting(&context).await
+}
+
+/// Reports `log` again, if a failed write has left this node without an open one. The caller holds the transition lock.
+pub(super) async fn restore_closed_log(context: &Context, (id, log): (VoterId, LogStore)) -> io::Result<()> {
+    if context.voter.get_log().is_some() {
+        return Ok(());
+    }
+    context.voter.insert(LocalVoter::new(id, context.environment().create_child(), log));
+    stop_voting(context).await
+}
+
+async fn stop_voting(context: &Context) -> io::Result<()> {
     let Some((id, _)) = context.voter.get_log() else { return Ok(()) };
     context.voter.stop_tasks().await;
     context.voter.update(|voter| (voter.running, voter.wait_reason) = (None, None));
-    remove_record(&context, id).await?;
+    remove_record(context, id).await?;
     context.voter.lineages.clear();
     context.voter.update(|voter| voter.is_read_only = true);
     Ok(())

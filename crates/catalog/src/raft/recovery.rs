@@ -325,15 +325,9 @@ impl VoterStatuses {
         self.iter_voter_statuses().any(|(_, status)| status.has_leader)
     }
 
-    fn list_read_only_addresses(&self) -> Vec<String> {
+    pub fn list_read_only_addresses(&self) -> Vec<String> {
         let responses = self.responses.iter().filter(|(_, it)| it.as_ref().is_ok_and(|status| status.is_read_only));
         responses.map(|(address, _)| address.clone()).collect()
-    }
-
-    /// A quorum override treats them as unreachable, since none of them can continue the log.
-    pub fn remove_read_only_voters(mut self) -> Self {
-        self.responses.retain(|_, response| !response.as_ref().is_ok_and(|status| status.is_read_only));
-        self
     }
 
     pub fn is_sole_voter(&self, context: &Context) -> bool {

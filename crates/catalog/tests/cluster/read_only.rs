@@ -76,3 +76,47 @@ async fn override_passes_over_a_read_only_voter() {
     cluster.restart(2).await;
     cluster.nodes[2].catalog.override_quorum().await.unwrap();
 }
+
+/// Returns three stopped nodes, of which node 0 lacks commit 2.
+async fn stop_cluster_with_lagging_voter(seed: u64) -> Cluster {
+    let cluster = Cluster::start_with(3, seed, CatalogConfig::default()).await;
+    assert_eq!(cluster.commit(0, "a").await, Ok(1));
+    sleep(from_seconds(1)).await;
+    cluster.kill(0);
+    sleep(from_seconds(10)).await;
+    assert_eq!(cluster.commit(1, "b").await, Ok(2));
+    (1..3).for_each(|index| cluster.kill(index));
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn override_copies_the_commits_of_a_read_only_voter() {
+    for fails_during_override in [false, true] {
+        let mut cluster = stop_cluster_with_lagging_voter(83).await;
+        cluster.restart(0).await;
+        if fails_during_override {
+            cluster.restart(1).await;
+            sleep(from_seconds(5)).await;
+            cluster.nodes[1].disk.fail_after(0);
+            let error = cluster.nodes[0].catalog.override_quorum().await.unwrap_err().to_string();
+            assert!(error.contains(&get_address(1)), "{error}");
+        } else {
+            restart_read_only(&mut cluster, 1).await;
+        }
+        cluster.nodes[0].catalog.override_quorum().await.unwrap();
+        // The override itself takes the sequence after the last surviving commit.
+        assert_eq!(cluster.nodes[0].catalog.read_linearizable().await.unwrap().last_sequence, Sequence(3));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn override_names_a_read_only_voter_whose_log_no_voter_can_copy() {
+    let mut cluster = stop_cluster_with_lagging_voter(84).await;
+    restart_read_only(&mut cluster, 1).await;
+    cluster.restart(0).await;
+    sleep(from_seconds(5)).await;
+    cluster.nodes[0].disk.fail_after(0);
+    cluster.nodes[0].catalog.override_quorum().await.unwrap_err();
+    let error = cluster.nodes[0].catalog.override_quorum().await.unwrap_err().to_string();
+    assert!(error.contains(&format!("{} has the most advanced Raft log", get_address(1))), "{error}");
+}
