@@ -1,4 +1,4 @@
-# A subquery's `CASE` column in a list of `IN` is a constant (open)
+# A subquery's `CASE` column in a list of `IN` is a constant
 
 **Found by** an independent test of the changes to SQL.
 
@@ -6,4 +6,6 @@
 
 **Cause.** [The earlier fix](bug-sql-case-in-list.md) skips items that are columns, and runs before the optimizer, which replaces such a column by its definition.
 
-**Test.** `test_case_column_in_list.py` (xfail).
+**Fix.** Only a list of constants remains an `IN`. A short list with a column becomes `OR`, and any other becomes `ANY`. That also keeps DataFusion from intersecting two lists of columns as if they were constants.
+
+**Test.** `test_case_column_in_list.py`, `postgres_answers.sql`.

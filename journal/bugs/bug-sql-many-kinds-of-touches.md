@@ -1,4 +1,4 @@
-# `attributed_touches` fails with a few entries in `touches` (open)
+# `attributed_touches` fails with a few entries in `touches`
 
 **Found by** an independent test of the changes to SQL.
 
@@ -6,4 +6,6 @@
 
 **Cause.** Since the pairs stream, `position` and `journey_length` repeat `priority` for each entry, and `priority` has a term for each. Each credit repeats both, and `plan/complexity.rs` counts every copy.
 
-**Test.** `test_many_kinds_of_touches.py` (xfail).
+**Fix.** Both name `priority` once, and depend on the matchers only through window functions. The result of one counts as one operator, since the optimizer never inlines it.
+
+**Test.** `test_many_kinds_of_touches.py`.

@@ -1,4 +1,4 @@
-# -0 does not match 0 in a computed list of `IN` (open)
+# -0 does not match 0 in a computed list of `IN`
 
 **Found by** an independent test of the changes to SQL.
 
@@ -6,4 +6,6 @@
 
 **Cause.** Such a list [runs as `ANY`](bug-sql-case-in-list.md), and `compare_items` uses the total order of floats.
 
-**Test.** `test_operand_conversions.py` (xfail).
+**Fix.** `compare_items` and `contains_items` replace -0 before they compare.
+
+**Test.** `test_operand_conversions.py`, `postgres_answers.sql`.

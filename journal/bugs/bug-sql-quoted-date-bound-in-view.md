@@ -1,4 +1,4 @@
-# A view reads a quoted bound of a date as an instant (open)
+# A view reads a quoted bound of a date as an instant
 
 **Found by** an independent test of the changes to SQL.
 
@@ -6,4 +6,6 @@
 
 **Cause.** `unify_compared_values` gives all operands of `BETWEEN` and `IN` one type, so the constant becomes a `timestamptz` in the zone of the creator. PostgreSQL converts each pair alone, so there it is a date.
 
-**Test.** `test_operand_conversions.py` (xfail).
+**Fix.** A quoted constant first gets the type of the value that it is compared with. Several constants of `IN` get one common type with it, as in PostgreSQL.
+
+**Test.** `test_operand_conversions.py`, `postgres_answers.sql`.

@@ -1,4 +1,4 @@
-# A `real` beside other operands becomes `float8` (open)
+# A `real` beside other operands becomes `float8`
 
 **Found by** an independent test of the changes to SQL.
 
@@ -6,4 +6,6 @@
 
 **Cause.** `find_common_type` returns `float8` for any float. In PostgreSQL it is `real` unless an operand is `float8`.
 
-**Test.** `test_operand_conversions.py` (xfail).
+**Fix.** The common type is `real` unless an operand is `float8`. Only a comparison with another type of number uses `float8` (`find_operator_type`).
+
+**Test.** `test_operand_conversions.py`, `postgres_answers.sql`.

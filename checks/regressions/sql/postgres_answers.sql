@@ -729,3 +729,20 @@ SELECT -(bid & 5), -(bid | 5), -bid & bid FROM ads
 SELECT greatest(interval '1 month', bid * interval '1 day' + interval '1 hour')::text, least(interval '1 month', NULL)::text, nullif(interval '1 month', bid * interval '1 day')::text FROM ads
 -- A computed item of IN
 SELECT 5 IN (CASE WHEN is_mobile THEN 40 WHEN true THEN bid END, 1), bid + 1 NOT IN (CASE WHEN is_mobile THEN 40 END, 1), upper(channel) IN (CASE WHEN bid > 5 THEN 'VIDEO' ELSE 'SEARCH' END, 'a') FROM ads
+-- Columns as items of IN
+SELECT count(*) FROM (SELECT bid, bid + 0 AS a, abs(bid) AS b, bid + 1 AS c FROM ads) t WHERE bid IN (a, c) AND bid IN (b, 7)
+SELECT count(*) FROM (SELECT bid, coalesce(bid, 0) AS a FROM ads) t WHERE coalesce(bid, 0) IN (a, 1, 2, 3) AND coalesce(bid, 0) IN (bid, 4, 5, 6)
+SELECT count(*) FROM (SELECT CASE WHEN bid > 5 THEN channel ELSE 'a' END AS a, CASE WHEN is_mobile THEN channel ELSE 'b' END AS b FROM ads) t WHERE 'video' IN (a, b)
+SELECT bid IN (bid), 5 NOT IN (bid, NULL), channel NOT IN (campaign, 'video', 'a', 'b'), revenue IN (bid, '2.5') FROM ads
+-- A real is compared with other numbers as float8, except with several constants of IN
+SELECT r = 4.9, r IN (4.9), r IN (4.9, 1), r = ANY (ARRAY[4.9, 1]), r <> ALL ('{4.9, 1}'), r IN ('4.9', bid), r BETWEEN '4.9' AND 4.9, r BETWEEN 1 AND '4.9', r IS DISTINCT FROM 4.9, r IS DISTINCT FROM '4.9' FROM (SELECT (bid * 0.1)::real AS r, bid FROM ads) t
+SELECT nullif(r, 4.9), nullif(r, '4.9'), greatest(r, 1), CASE WHEN bid > 5 THEN r ELSE 0.1 END, CASE r WHEN 4.9 THEN 1 WHEN '4.9' THEN 2 END, r IN (SELECT 4.9) FROM (SELECT (bid * 0.1)::real AS r, bid FROM ads) t
+-- A quoted constant gets the type of the operand that it is compared with
+SELECT day BETWEEN '2025-03-02 08:00' AND now(), '2025-03-02 08:00' NOT BETWEEN now() - interval '100 years' AND day, day IN ('2025-03-02 08:00', day + interval '1 hour') FROM (SELECT "timestamp"::date AS day FROM ads) t
+-- Negative zero in a computed array
+SELECT x = ANY (a), a @> ARRAY[x], x::real IN (0, 1, 2, 3) FROM (SELECT bid * 0::float8 AS x, ARRAY[0, bid + 1000]::float8[] AS a FROM ads) t
+-- Containment ignores dimensions
+SELECT ARRAY[[1, 2], [3, 4]] @> ARRAY[[1, 4]], ARRAY[[1, 2], [3, 4]] @> ARRAY[3], ARRAY[1, 2] @> ARRAY[[1], [5]], ARRAY[[bid], [1]] @> ARRAY[5::bigint] FROM ads
+SELECT ARRAY[ROW(1, 2), ROW(3, 4)] @> ARRAY[ROW(1, 2)], ARRAY[ROW(1, 2), ROW(3, 4)] @> ARRAY[ROW(1, 4)]
+-- Products with a large power of ten
+SELECT 1e30 * revenue, revenue * 1e3, revenue * -2.5e13 + 0.5, revenue * 1e3 / 7 > 100, round(revenue * 1e2, 1), revenue * 1e12 % 7 FROM ads

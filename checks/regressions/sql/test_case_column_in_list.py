@@ -4,7 +4,6 @@ import pytest
 
 from support.postgres_comparison import check_same_rows
 
-OPEN_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="the optimizer inlines the CASE into the list")
 SOURCE = "CASE WHEN channel IS NULL THEN 'direct' ELSE channel END"
 
 
@@ -17,7 +16,7 @@ SOURCE = "CASE WHEN channel IS NULL THEN 'direct' ELSE channel END"
         "SELECT 'video' IN ({item}, 'a') FROM sources",
     ],
 )
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=OPEN_BUG), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_item_has_value_of_each_row(servers, has_trigger, statement):
     """The trigger is a column of a subquery as the item, instead of its definition."""
     statement = statement.format(item="source" if has_trigger else SOURCE)

@@ -31,11 +31,10 @@ STATEMENTS = {
         "SELECT ARRAY[1, 2, 3, 4] @> ARRAY[1, 2]",
     ),
 }
-OPEN_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="the conversion differs from that of PostgreSQL")
 
 
 @pytest.mark.parametrize("name", STATEMENTS)
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=OPEN_BUG), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_statement_has_rows_of_postgresql(servers, has_trigger, name):
     sql = STATEMENTS[name][0 if has_trigger else 1]
     try:
@@ -44,7 +43,7 @@ def test_statement_has_rows_of_postgresql(servers, has_trigger, name):
         pytest.fail(f"{sql}: {error}")
 
 
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=OPEN_BUG), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_quoted_bound_of_date_in_view_is_date(servers, has_trigger):
     """The trigger is a reader in another zone than the creator of the view."""
     cluster, postgres_address = servers

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, AsArray, Datum};
 use datafusion::arrow::compute::kernels::numeric;
-use datafusion::arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType, Float64Type, TimeUnit};
+use datafusion::arrow::datatypes::{
+    DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType, Float64Type, TimeUnit,
+};
 use datafusion::arrow::error::ArrowError;
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Column, DFSchema, ScalarValue};
@@ -80,6 +82,10 @@ impl ExprPlanner for OperandTypes {
                 * cast(raw.right, DataType::Decimal256(38, right_scale));
             return Ok(PlannerResult::Planned(cast(product, DataType::Decimal128(38, MAX_PRODUCT_SCALE))));
         }
+        if raw.op == BinaryOperator::Multiply {
+            remove_trailing_zeros(&mut raw.left, &right_type);
+            remove_trailing_zeros(&mut raw.right, &left_type);
+        }
         for (operand, own_type, other_type) in
             [(&mut raw.left, &left_type, &right_type), (&mut raw.right, &right_type, &left_type)]
         {
@@ -127,6 +133,19 @@ impl ExprPlanner for OperandTypes {
 
     fn plan_extract(&self, arguments: Vec<Expr>) -> Result<PlannerResult<Vec<Expr>>> {
         Ok(PlannerResult::Planned(create_date_part().call(arguments)))
+    }
+}
+
+/// Lets the trailing zeros of a constant `factor` such as `1e12` lower the scale of a product that could exceed 38 digits.
+/// The scale of the product stays at least 0.
+fn remove_trailing_zeros(factor: &mut Expr, other_type: &DataType) {
+    if let Expr::Literal(ScalarValue::Decimal128(Some(digits), precision, scale @ 0), _) = factor
+        && let DataType::Decimal128(other_precision, other_scale) = *other_type
+        && *precision + other_precision > DECIMAL128_MAX_PRECISION
+    {
+        while *digits != 0 && *digits % 10 == 0 && *scale + other_scale > 0 {
+            (*digits, *scale) = (*digits / 10, *scale - 1);
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 //! DataFusion would round a float or a quoted constant to the scale of a decimal beside it, and make an instant beside a date a
 //! local time. Until its analyzer runs, it also gives `CASE` the type of the first branch.
 
-use datafusion::arrow::datatypes::DataType;
+use datafusion::arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use datafusion::common::DFSchema;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
 use datafusion::logical_expr::type_coercion::other::get_coerce_type_for_case_expression;
@@ -13,10 +13,9 @@ use userseq_model::Amount;
 
 use super::intervals::INTERVAL_TYPE;
 use crate::error::Result;
-use crate::relations::stored::DECIMAL_TYPE;
 
-/// The planner has no hook for `CASE`, `IS DISTINCT FROM` or a call, so each becomes the left operand of this operator, which no statement can
-/// spell. The right operand is a null `timestamptz`, whose type has the zone of the session.
+/// The planner has no hook for `CASE`, `IS DISTINCT FROM`, `= ANY` or a call, so each becomes the left operand of this operator, which no
+/// statement can spell. The right operand is a null `timestamptz`, whose type has the zone of the session.
 pub(crate) const COMMON_TYPE_OPERATOR: &str = "unify operands";
 /// The functions whose result type depends on this conversion.
 pub(crate) const COMMON_TYPE_FUNCTIONS: [&str; 6] =
@@ -33,7 +32,7 @@ impl ExprPlanner for CommonTypes {
         match &mut raw.left {
             Expr::Case(case) => {
                 let results = case.when_then_expr.iter_mut().map(|(_, result)| result).chain(&mut case.else_expr);
-                convert_operands(results.map(|result| &mut **result).collect(), schema, |_| true);
+                convert_operands(results.map(|result| &mut **result).collect(), schema, |_| true, find_common_type);
             }
             Expr::ScalarFunction(call) if ["date_bin", "date_trunc"].contains(&call.name()) => {
                 let mut times = Vec::from_iter(call.args.iter_mut().skip(1));
@@ -44,8 +43,19 @@ impl ExprPlanner for CommonTypes {
                 }
                 unify_operands(times, schema);
             }
+            Expr::ScalarFunction(call) if call.name() == "nullif" && call.args.len() == 2 => {
+                let is_real = call.args[0].get_type(schema).is_ok_and(|it| it == DataType::Float32);
+                unify_comparison(call.args.iter_mut().collect(), schema);
+                if is_real {
+                    raw.left = cast(raw.left, DataType::Float32);
+                }
+            }
             Expr::ScalarFunction(call) => _ = unify_operands(call.args.iter_mut().collect(), schema),
-            Expr::BinaryExpr(test) => _ = unify_operands(vec![&mut test.left, &mut test.right], schema),
+            Expr::BinaryExpr(test) => _ = unify_comparison(vec![&mut test.left, &mut test.right], schema),
+            // It stands for `= ANY`, which compares a `real` as an operator does.
+            Expr::InList(test) if test.expr.get_type(schema).is_ok_and(|it| it == DataType::Float32) => {
+                unify_comparison(test.list.iter_mut().chain([&mut *test.expr]).collect(), schema);
+            }
             _ => {}
         }
         Ok(PlannerResult::Planned(raw.left))
@@ -58,22 +68,42 @@ impl ExprPlanner for CommonTypes {
 }
 
 /// Casts `operands` to their common type, if they have one other than text. Returns whether it changed any.
-pub(crate) fn unify_operands(operands: Vec<&mut Expr>, schema: &DFSchema) -> bool {
-    convert_operands(operands, schema, |text| text.as_literal().is_some())
+fn unify_operands(operands: Vec<&mut Expr>, schema: &DFSchema) -> bool {
+    convert_operands(operands, schema, is_constant, find_common_type)
+}
+
+/// Casts `operands` to the type in which an operator compares them. Returns whether it changed any.
+pub(crate) fn unify_comparison(operands: Vec<&mut Expr>, schema: &DFSchema) -> bool {
+    convert_operands(operands, schema, is_constant, find_operator_type)
+}
+
+fn is_constant(operand: &Expr) -> bool {
+    operand.as_literal().is_some()
 }
 
 /// `is_untyped` tells which operands of the type text take the type of the others, as a quoted constant does.
-pub(crate) fn convert_operands(operands: Vec<&mut Expr>, schema: &DFSchema, is_untyped: fn(&Expr) -> bool) -> bool {
+pub(crate) fn convert_operands(
+    operands: Vec<&mut Expr>,
+    schema: &DFSchema,
+    is_untyped: fn(&Expr) -> bool,
+    find_type: fn(&[DataType]) -> Option<DataType>,
+) -> bool {
     let Ok(types) = operands.iter().map(|operand| operand.get_type(schema)).collect::<Result<Vec<_>>>() else {
         return false;
     };
     let has_text = operands.iter().zip(&types).any(|(operand, own_type)| own_type.is_string() && !is_untyped(operand));
-    let Some(common_type) = find_common_type(&types).filter(|_| !has_text) else { return false };
+    let Some(common_type) = find_type(&types).filter(|_| !has_text) else { return false };
     let mut is_changed = false;
     for (operand, _) in operands.into_iter().zip(types).filter(|(_, it)| *it != common_type && !it.is_null()) {
         (*operand, is_changed) = (cast(std::mem::take(operand), common_type.clone()), true);
     }
     is_changed
+}
+
+/// Returns the type in which an operator compares `types`. It is their common type, but `float8` for a `real` and another number.
+pub(crate) fn find_operator_type(types: &[DataType]) -> Option<DataType> {
+    let has_other_number = types.iter().any(|it| it.is_numeric() && *it != DataType::Float32);
+    find_common_type(types).map(|it| if it == DataType::Float32 && has_other_number { DataType::Float64 } else { it })
 }
 
 /// Returns the common type of `types`, in which text stands for a quoted constant. Returns `None` if all are text or null.
@@ -89,13 +119,19 @@ pub(crate) fn find_common_type(types: &[DataType]) -> Option<DataType> {
         Some(time_type) => time_type.clone(),
         None if known_types.is_empty() => return None,
         None if known_types.iter().any(DataType::is_floating) && known_types.iter().all(DataType::is_numeric) => {
-            DataType::Float64
+            if known_types.contains(&DataType::Float64) {
+                DataType::Float64
+            } else {
+                DataType::Float32
+            }
         }
         None => get_coerce_type_for_case_expression(&known_types, None)?,
     };
     Some(match common_type {
         _ if !types.iter().any(DataType::is_string) => common_type,
-        DataType::Decimal128(_, scale) if scale < Amount::PLACE_COUNT as i8 => DECIMAL_TYPE,
+        DataType::Decimal128(_, scale) => {
+            DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale.max(Amount::PLACE_COUNT as i8))
+        }
         DataType::Duration(_) => INTERVAL_TYPE,
         _ => common_type,
     })

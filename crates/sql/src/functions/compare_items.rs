@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::ops::Range;
 use std::sync::Arc;
 
-use datafusion::arrow::array::{Array, AsArray, BooleanArray, ListArray, make_comparator};
+use datafusion::arrow::array::{Array, AsArray, BooleanArray, DynComparator, ListArray, make_comparator};
 use datafusion::arrow::compute::SortOptions;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{ScalarValue, not_impl_err, plan_err};
@@ -14,14 +14,15 @@ use datafusion::logical_expr::{
     ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, lit,
 };
 
-use super::common_types::find_common_type;
+use super::common_types::find_operator_type;
+use super::rounding::replace_negative_zeros;
 use crate::error::Result;
 use crate::memory::ledger::check_cancellation;
 
 /// `compare_items(value, array, operator)` is `value operator ANY (array)`. The operator is a quoted constant.
 pub(crate) const COMPARE_ITEMS_FUNCTION_NAME: &str = "compare_items";
 
-/// `contains_items(array, subset)` is `array @> subset`.
+/// `contains_items(array, subset)` is `array @> subset`, which ignores their dimensions.
 pub(crate) const CONTAINS_ITEMS_FUNCTION_NAME: &str = "contains_items";
 
 pub(super) fn list_item_functions() -> [ScalarUDF; 2] {
@@ -41,12 +42,38 @@ fn find_item_type(array_type: &DataType) -> Result<&DataType> {
 }
 
 fn find_comparison_type(left: &DataType, right: &DataType) -> Result<DataType> {
-    match find_common_type(&[left.clone(), right.clone()]).or_else(|| comparison_coercion(left, right)) {
+    match find_operator_type(&[left.clone(), right.clone()]).or_else(|| comparison_coercion(left, right)) {
         Some(DataType::Interval(_)) => not_impl_err!("a computed list of intervals; compare extract(epoch FROM ...)"),
         Some(DataType::Null) => Ok(DataType::Boolean),
-        Some(common_type) if !common_type.is_nested() => Ok(common_type),
-        _ => plan_err!("cannot compare {left} with {right}"),
+        Some(common_type) => Ok(common_type),
+        None => plan_err!("cannot compare {left} with {right}"),
     }
+}
+
+fn create_comparator(left: &dyn Array, right: &dyn Array) -> Result<DynComparator> {
+    Ok(make_comparator(&replace_negative_zeros(left), &replace_negative_zeros(right), SortOptions::default())?)
+}
+
+/// Returns the type of the innermost items of `array_type`, and its number of dimensions.
+fn find_element_type(array_type: &DataType) -> Result<(&DataType, usize)> {
+    match find_item_type(array_type)? {
+        item_type @ DataType::List(_) => find_element_type(item_type).map(|(it, count)| (it, count + 1)),
+        item_type => Ok((item_type, 1)),
+    }
+}
+
+/// Returns the indexes of the innermost items in `row` of `arrays`, unless that is null.
+fn find_elements(mut arrays: &ListArray, row: usize) -> Option<Range<usize>> {
+    let mut indexes = find_items(arrays, row)?;
+    while let Some(items) = arrays.values().as_list_opt::<i32>() {
+        indexes = items.value_offsets()[indexes.start] as usize..items.value_offsets()[indexes.end] as usize;
+        arrays = items;
+    }
+    Some(indexes)
+}
+
+fn get_elements(arrays: &ListArray) -> &dyn Array {
+    arrays.values().as_list_opt::<i32>().map_or(arrays.values().as_ref(), get_elements)
 }
 
 /// Returns the indexes of the items in `row` of `arrays`, unless that is null. A constant has one row, and is not repeated.
@@ -70,6 +97,9 @@ impl ScalarUDFImpl for CompareItems {
     fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
         let [value_type, array_type, _] = types else { return plan_err!("expected 3 arguments") };
         let common_type = find_comparison_type(value_type, find_item_type(array_type)?)?;
+        if common_type.is_nested() {
+            return not_impl_err!("a computed list of arrays or rows; use = with OR");
+        }
         Ok(vec![common_type.clone(), DataType::new_list(common_type, true), DataType::Utf8])
     }
 
@@ -108,7 +138,7 @@ impl ScalarUDFImpl for CompareItems {
         };
         let (values, arrays) = (arguments.args[0].to_array(1)?, arguments.args[1].to_array(1)?);
         let (arrays, items) = (arrays.as_list::<i32>(), arrays.as_list::<i32>().values());
-        let compare = make_comparator(&values, items, SortOptions::default())?;
+        let compare = create_comparator(&values, items)?;
         let compare_row = |row: usize| {
             check_cancellation()?;
             let Some(item_indexes) = find_items(arrays, row) else { return Ok(None) };
@@ -141,8 +171,11 @@ impl ScalarUDFImpl for ContainsItems {
 
     fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
         let [array_type, subset_type] = types else { return plan_err!("expected 2 arguments") };
-        let common_type = find_comparison_type(find_item_type(array_type)?, find_item_type(subset_type)?)?;
-        Ok(vec![DataType::new_list(common_type, true); 2])
+        let (array, subset) = (find_element_type(array_type)?, find_element_type(subset_type)?);
+        let common_type = find_comparison_type(array.0, subset.0)?;
+        let nest_type =
+            |count| (0..count).fold(common_type.clone(), |item_type, _| DataType::new_list(item_type, true));
+        Ok(vec![nest_type(array.1), nest_type(subset.1)])
     }
 
     fn return_type(&self, _: &[DataType]) -> Result<DataType> {
@@ -152,14 +185,16 @@ impl ScalarUDFImpl for ContainsItems {
     fn invoke_with_args(&self, arguments: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let (arrays, subsets) = (arguments.args[0].to_array(1)?, arguments.args[1].to_array(1)?);
         let (arrays, subsets) = (arrays.as_list::<i32>(), subsets.as_list::<i32>());
-        let compare = make_comparator(subsets.values(), arrays.values(), SortOptions::default())?;
+        let subset_elements = get_elements(subsets);
+        let compare = create_comparator(subset_elements, get_elements(arrays))?;
         let test_row = |row: usize| {
-            let Some((item_indexes, subset_indexes)) = find_items(arrays, row).zip(find_items(subsets, row)) else {
+            let Some((item_indexes, subset_indexes)) = find_elements(arrays, row).zip(find_elements(subsets, row))
+            else {
                 return Ok(None);
             };
             for index in subset_indexes {
                 check_cancellation()?;
-                if subsets.values().is_null(index) || !item_indexes.clone().any(|other| compare(index, other).is_eq()) {
+                if subset_elements.is_null(index) || !item_indexes.clone().any(|other| compare(index, other).is_eq()) {
                     return Ok(Some(false));
                 }
             }

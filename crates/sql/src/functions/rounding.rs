@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{AsArray, Float64Array};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, Float64Array, make_array};
 use datafusion::arrow::compute::binary;
-use datafusion::arrow::datatypes::{DataType, Float64Type, Int32Type};
+use datafusion::arrow::datatypes::{DataType, Float32Type, Float64Type, Int32Type};
 use datafusion::common::DFSchema;
 use datafusion::logical_expr::{ColumnarValue, Expr, ExprSchemable, cast};
 
@@ -48,14 +48,22 @@ pub(super) fn unify_zeros(expression: &mut Expr, schema: &DFSchema) -> bool {
 
 /// Returns whether `value` is a float.
 pub(super) fn remove_sign_of_zero(value: &mut Expr, schema: &DFSchema) -> bool {
-    let is_float = value.get_type(schema).is_ok_and(|value_type| value_type == DataType::Float64);
-    if is_float {
-        *value =
-            apply_kernel("unsigned_zero", (std::mem::take(value), DataType::Float64), DataType::Float64, |values| {
-                Ok(Arc::new(values.as_primitive::<Float64Type>().unary::<_, Float64Type>(|value| value + 0.0)))
-            });
+    let Ok(float_type @ (DataType::Float32 | DataType::Float64)) = value.get_type(schema) else { return false };
+    let argument = (std::mem::take(value), float_type.clone());
+    *value = apply_kernel("unsigned_zero", argument, float_type, |values| Ok(replace_negative_zeros(values)));
+    true
+}
+
+pub(super) fn replace_negative_zeros(values: &dyn Array) -> ArrayRef {
+    match values.data_type() {
+        DataType::Float32 => {
+            Arc::new(values.as_primitive::<Float32Type>().unary::<_, Float32Type>(|value| value + 0.0))
+        }
+        DataType::Float64 => {
+            Arc::new(values.as_primitive::<Float64Type>().unary::<_, Float64Type>(|value| value + 0.0))
+        }
+        _ => make_array(values.to_data()),
     }
-    is_float
 }
 
 /// Returns the call of `round` or else `trunc` of a float, to `place_count` places.

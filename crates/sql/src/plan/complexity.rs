@@ -80,6 +80,9 @@ impl Checker {
                 self.byte_count = self.byte_count.saturating_add(extent.byte_count.saturating_mul(relation_count));
             } else {
                 self.byte_count = self.byte_count.saturating_add(count_bytes(expression)?);
+                // The optimizer never replaces the result of a window function by its call.
+                let column_extent = Extent { size: 1, depth: 0, byte_count: count_bytes(expression)? };
+                let extent = if matches!(operator, LogicalPlan::Window(_)) { column_extent } else { extent };
                 definitions.push((expression.qualified_name().1, extent));
             }
             Ok(TreeNodeRecursion::Continue)

@@ -28,7 +28,7 @@ use super::divisions::guard_divisors;
 use super::lateral_joins::{filter_outer_rows, is_lateral};
 use super::operators::{add_projection, add_sort, append_columns, create_union, has_subquery};
 use crate::error::Result;
-use crate::functions::common_types::convert_operands;
+use crate::functions::common_types::{convert_operands, find_common_type, find_operator_type};
 use crate::functions::labels::LABEL_FUNCTION_NAME;
 
 /// A correlated subquery may copy its outer rows' plan, so each level of nesting can double the operators.
@@ -454,7 +454,9 @@ impl Normalizer {
         for (left_key, right_key) in &join.on {
             let mut left_key = self.resolve_columns(left_key, &[&left.namespace])?;
             let mut right_key = self.resolve_columns(right_key, &[&right.namespace])?;
-            convert_operands(vec![&mut left_key, &mut right_key], &merge_schema(&[&left.plan, &right.plan]), |_| true);
+            let find_type = if do_nulls_match { find_common_type } else { find_operator_type };
+            let schema = merge_schema(&[&left.plan, &right.plan]);
+            convert_operands(vec![&mut left_key, &mut right_key], &schema, |_| true, find_type);
             let operator = if do_nulls_match { Operator::IsNotDistinctFrom } else { Operator::Eq };
             conditions.push(binary_expr(left_key, operator, right_key));
         }

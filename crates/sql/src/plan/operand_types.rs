@@ -13,10 +13,13 @@ use datafusion::logical_expr::{
 
 use super::operators::{has_subquery, list_columns};
 use crate::error::Result;
-use crate::functions::common_types::{find_common_type, unify_operands};
+use crate::functions::common_types::{find_common_type, unify_comparison};
 use crate::functions::compare_items::create_compare_items;
 use crate::functions::intervals::is_interval;
 use crate::functions::rewrite::rewrite_expressions;
+
+/// The optimizer would spell a list of this length with `OR`, too.
+const MAX_EXPANDED_ITEM_COUNT: usize = 3;
 
 pub(super) fn resolve_mixed_types(plan: LogicalPlan) -> Result<LogicalPlan> {
     let resolve_operands = |expression, schema: &DFSchema| {
@@ -78,33 +81,73 @@ fn narrow_place_count(mut expression: Expr) -> Result<Transformed<Expr>> {
 }
 
 fn unify_compared_values(mut expression: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
-    let operands: Vec<&mut Expr> = match &mut expression {
-        Expr::Between(test) => vec![&mut test.expr, &mut test.low, &mut test.high],
-        Expr::InList(test) => test.list.iter_mut().chain([&mut *test.expr]).collect(),
+    let is_list = matches!(expression, Expr::InList(_));
+    let (value, mut items): (&mut Expr, Vec<&mut Expr>) = match &mut expression {
+        // A quoted constant takes the type of each bound in turn.
+        Expr::Between(test) if is_quoted(&test.expr) => {
+            let [mut low_value, mut high_value] = [*test.expr.clone(), *test.expr.clone()];
+            unify_comparison(vec![&mut low_value, &mut test.low], schema);
+            unify_comparison(vec![&mut high_value, &mut test.high], schema);
+            let is_inside = low_value.gt_eq(*test.low.clone()).and(high_value.lt_eq(*test.high.clone()));
+            return Ok(Transformed::yes(if test.negated { !is_inside } else { is_inside }));
+        }
+        Expr::Between(test) => (&mut test.expr, vec![&mut test.low, &mut test.high]),
+        Expr::InList(test) => (&mut test.expr, test.list.iter_mut().collect()),
         Expr::Case(Case { expr: Some(value), when_then_expr, .. }) => {
-            when_then_expr.iter_mut().map(|(test, _)| &mut **test).chain([&mut **value]).collect()
+            (value, when_then_expr.iter_mut().map(|(test, _)| &mut **test).collect())
         }
         _ => return Ok(Transformed::no(expression)),
     };
-    let is_changed = unify_operands(operands, schema);
+    let is_narrowed = narrow_constants(value, &mut items, is_list, schema);
+    items.push(value);
+    let is_changed = unify_comparison(items, schema) || is_narrowed;
     Ok(Transformed::new_transformed(expression, is_changed))
 }
 
-/// Makes `IN` with a computed item an `ANY`. DataFusion takes an item for a constant if it is one for no rows, as `CASE` can be.
-fn compare_computed_items(expression: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
-    let is_computed = |item: &Expr| {
-        !matches!(item, Expr::Column(_) | Expr::OuterReferenceColumn(..))
-            && (item.any_column_refs() || item.contains_outer() || has_subquery([item]))
+fn is_quoted(operand: &Expr) -> bool {
+    operand.as_literal().is_some_and(|constant| constant.data_type().is_string())
+}
+
+/// Casts the constants among `items` to the type that PostgreSQL reads them in, where a wider type would give other values.
+/// It compares each item with `value` separately, except that several constants of `IN` get one common type with `value`.
+fn narrow_constants(value: &Expr, items: &mut [&mut Expr], is_list: bool, schema: &DFSchema) -> bool {
+    let Ok(value_type @ (DataType::Date32 | DataType::Timestamp(_, None) | DataType::Float32)) = value.get_type(schema)
+    else {
+        return false;
     };
-    match expression {
-        Expr::InList(test)
-            if test.list.iter().any(is_computed) && test.expr.get_type(schema).is_ok_and(|it| !it.is_nested()) =>
-        {
-            let has_match = create_compare_items().call(vec![*test.expr, make_array(test.list), lit("=")]);
-            Ok(Transformed::yes(if test.negated { !has_match } else { has_match }))
-        }
-        expression => Ok(Transformed::no(expression)),
+    let mut constants = Vec::from_iter(items.iter_mut().filter(|item| !item.any_column_refs()));
+    if !is_list || constants.len() == 1 {
+        constants.retain(|item| is_quoted(item));
     }
+    let types = constants.iter().filter_map(|item| item.get_type(schema).ok());
+    let Some(common_type) = find_common_type(&Vec::from_iter(types.chain([value_type]))) else { return false };
+    constants.retain(|item| {
+        is_quoted(item) || item.get_type(schema).is_ok_and(|it| it.is_numeric() && common_type.is_floating())
+    });
+    for item in &mut constants {
+        ***item = cast(std::mem::take(**item), common_type.clone());
+    }
+    !constants.is_empty()
+}
+
+/// Leaves only lists of constants to `IN`. DataFusion intersects two lists as if different items had different values, and takes
+/// an item for a constant if it is one for no rows, as `CASE` can be. The optimizer can replace a column by such a `CASE`.
+fn compare_computed_items(expression: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    let is_computed = |item: &Expr| item.any_column_refs() || item.contains_outer() || has_subquery([item]);
+    let test = match expression {
+        Expr::InList(test) if test.list.iter().any(is_computed) => test,
+        expression => return Ok(Transformed::no(expression)),
+    };
+    let can_copy_value = matches!(*test.expr, Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::Literal(..));
+    let has_match = if test.list.len() == 1 || can_copy_value && test.list.len() <= MAX_EXPANDED_ITEM_COUNT {
+        let comparisons = test.list.into_iter().map(|item| test.expr.as_ref().clone().eq(item));
+        comparisons.reduce(Expr::or).expect("the list has an item")
+    } else if test.expr.get_type(schema).is_ok_and(|it| !it.is_nested()) {
+        create_compare_items().call(vec![*test.expr, make_array(test.list), lit("=")])
+    } else {
+        return Ok(Transformed::no(Expr::InList(test)));
+    };
+    Ok(Transformed::yes(if test.negated { !has_match } else { has_match }))
 }
 
 /// DataFusion has no digit for the carry of `ceil(0.5)`, and cannot order a `RANGE` frame by an interval.

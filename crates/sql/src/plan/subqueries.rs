@@ -21,7 +21,7 @@ use super::normalize::{Input, Normalizer, Relation};
 use super::operators::{add_filter, add_projection, has_subquery, is_subquery, list_free_columns};
 use super::repeatable::make_repeatable;
 use crate::error::Result;
-use crate::functions::common_types::unify_operands;
+use crate::functions::common_types::unify_comparison;
 use crate::functions::compare_items::COMPARE_ITEMS_FUNCTION_NAME;
 use crate::functions::kernel::apply_kernel;
 use crate::functions::optimizer_guards::declare_nullable;
@@ -189,7 +189,7 @@ impl Normalizer {
             is_unknown = Some(self.join_null_test(value.clone(), &plan, input)?);
         }
         let [mut value, mut item] = [value, item];
-        unify_operands(vec![&mut value, &mut item], &merge_schema(&[&input.plan, &plan]));
+        unify_comparison(vec![&mut value, &mut item], &merge_schema(&[&input.plan, &plan]));
         let (kind, on) =
             (choose_join_type(is_filter.then_some(test.is_negated)), binary_expr(value, test.operator, item));
         let Some(has_match) = self.join_input(input, plan, kind, Some(on))? else { return Ok(is_unknown.map(not)) };
@@ -260,7 +260,7 @@ fn compare_rows(
         let (mut value, mut item) = (value.clone(), Expr::Column(item.clone()));
         // A plain equality remains a key of the join.
         let may_be_unknown = accepts_unknown && (value.nullable(&schema)? || item.nullable(&schema)?);
-        unify_operands(vec![&mut value, &mut item], &schema);
+        unify_comparison(vec![&mut value, &mut item], &schema);
         Ok(if may_be_unknown { value.eq(item).is_not_false() } else { value.eq(item) })
     };
     Ok(conjunction(values.iter().zip(items).map(compare_pair).collect::<Result<Vec<_>>>()?))

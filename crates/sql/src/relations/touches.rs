@@ -2,14 +2,14 @@
 //!
 //! The native kernel never lists these pairs, since it adds credit to ranges of touches. A test compares the two.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use datafusion::catalog::{TableFunctionArgs, TableFunctionImpl, TableProvider};
 use datafusion::common::{not_impl_err, plan_err};
 use datafusion::datasource::ViewTable;
 use serde::de::IgnoredAny;
-use userseq_model::query::{Analysis, Attribution, AttributionModel, Touch};
+use userseq_model::query::{Analysis, Attribution, AttributionModel, Matcher, Touch};
 use userseq_model::{DECIMAL_SCALE, PropertyType, Query, Schema};
 
 use super::analysis::read_arguments;
@@ -95,10 +95,16 @@ fn format_view((dataset_name, schema): (&str, &Schema), query: &Query, attributi
         ", ",
     );
     let counts = list_kinds(
-        &|index, Touch { lookback, .. }| {
+        &|index, Touch { lookback, matcher, .. }| {
             let count = format!("count(kind_{index}) OVER (PARTITION BY {keys} ORDER BY instant");
+            // Unlike `kind`, the result of a window is not copied with its matchers into each expression that uses it.
+            let own_count = match can_share_events(matcher, &attribution.conversion) {
+                true => format!("{count}, ordinal ROWS CURRENT ROW)"),
+                false => "0".to_owned(),
+            };
             format!(
                 "{count}, ordinal ROWS UNBOUNDED PRECEDING) AS rank_{index}, {count}) AS past_count_{index},
+                 {own_count} AS own_count_{index},
                  {count} RANGE BETWEEN UNBOUNDED PRECEDING AND {} PRECEDING) AS expired_count_{index}",
                 lookback + 1
             )
@@ -108,8 +114,8 @@ fn format_view((dataset_name, schema): (&str, &Schema), query: &Query, attributi
     let conversion_counts = list_kinds(
         &|index, _| {
             format!(
-                "expired_count_{index}, coalesce(kind_{index}, 0) AS own_count_{index},
-                 past_count_{index} - expired_count_{index} - coalesce(kind_{index}, 0) AS count_{index}"
+                "expired_count_{index}, own_count_{index},
+                 past_count_{index} - expired_count_{index} - own_count_{index} AS count_{index}"
             )
         },
         ", ",
@@ -119,10 +125,13 @@ fn format_view((dataset_name, schema): (&str, &Schema), query: &Query, attributi
         ", ",
     );
     let sum_top_kinds = |term: &str| {
-        let format_term = |index: usize, touch: &Touch| {
-            format!("CASE WHEN priority = {} THEN {} ELSE 0 END", touch.priority, term.replace('#', &index.to_string()))
+        let format_branch = |priority| {
+            let indexes = (0..touches.len()).filter(|index| touches[*index].priority == priority);
+            let terms = indexes.map(|index| format!("({})", term.replace('#', &index.to_string())));
+            format!("WHEN {priority} THEN {}", join_texts(terms, " + "))
         };
-        join_texts(touches.iter().enumerate().map(|(index, touch)| format_term(index, touch)), " + ")
+        let priorities = BTreeSet::from_iter(touches.iter().map(|touch| touch.priority));
+        format!("CASE priority {} ELSE 0 END", join_texts(priorities.into_iter().map(format_branch), " "))
     };
     let journey_length = sum_top_kinds("count_#");
     let position = sum_top_kinds(
@@ -184,6 +193,12 @@ fn format_view((dataset_name, schema): (&str, &Schema), query: &Query, attributi
          )
          SELECT user_id, model, credit, {value}position, journey_length, {output_columns} FROM _credited"
     ))
+}
+
+/// Returns false if the event types of `first` and `second` are disjoint.
+fn can_share_events(first: &Matcher, second: &Matcher) -> bool {
+    let types = first.event_types.as_ref().zip(second.event_types.as_ref());
+    types.is_none_or(|(first, second)| first.iter().any(|name| second.contains(name)))
 }
 
 /// Returns whether an event counts as the touch at `index`: of those with one priority, the match with the longest lookback.

@@ -9,7 +9,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use regex::Regex;
 
-use super::calls::fill_template;
+use super::calls::{fill_template, request_common_type};
 use super::dialect::{Flow, create_call};
 use super::row_comparisons::can_copy;
 use crate::functions::compare_items::{COMPARE_ITEMS_FUNCTION_NAME, CONTAINS_ITEMS_FUNCTION_NAME};
@@ -45,7 +45,10 @@ pub(super) fn translate_arrays(expression: &mut Expr) -> Flow {
             match list_items(right) {
                 Some(list) if list.is_empty() => *expression = Expr::value(Value::Boolean(is_all)),
                 // DataFusion's `ANY` of an array yields false for null.
-                Some(list) if is_membership => *expression = Expr::InList { expr: left.clone(), list, negated: is_all },
+                Some(list) if is_membership => {
+                    *expression = Expr::InList { expr: left.clone(), list, negated: is_all };
+                    request_common_type(expression);
+                }
                 Some(list) if list.len() > MAX_ITEM_COUNT || !can_copy(left) => {
                     return Flow::Break("ANY or ALL with this operator and a long operand or array; use min or max");
                 }

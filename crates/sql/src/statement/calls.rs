@@ -125,7 +125,7 @@ pub(super) fn translate_call(expression: &mut Expr) -> Flow {
     Flow::Continue(())
 }
 
-/// Makes `expression`, a `CASE` or a call, the operand of [`COMMON_TYPE_OPERATOR`].
+/// Makes `expression`, a `CASE`, a test or a call, the operand of [`COMMON_TYPE_OPERATOR`].
 pub(super) fn request_common_type(expression: &mut Expr) {
     let left = Box::new(std::mem::replace(expression, Expr::value(Value::Null)));
     let (op, right) =
