@@ -18,10 +18,6 @@ ATTEMPT_COUNT = 10
 SENDER_COUNT = 32
 
 
-def mark_open_bug(reason):
-    return pytest.mark.xfail(raises=pytest.fail.Exception, reason=reason)
-
-
 def encode_batch(row_count, property_names):
     generator, output = numpy.random.default_rng(0), io.BytesIO()
     columns = {
@@ -45,9 +41,9 @@ def send_single_events(cluster, event_ids, stop_event):
 @pytest.mark.parametrize(
     ("row_count", "property_count", "has_feed"),
     [
-        pytest.param(250_000, 1, True, marks=mark_open_bug("A batch above the queue's capacity needs an empty queue")),
+        (250_000, 1, True),
         (250_000, 1, False),
-        pytest.param(170_000, 75, True, marks=mark_open_bug("A body above the free memory must be the only one")),
+        (170_000, 75, True),
         (170_000, 75, False),
     ],
 )

@@ -16,23 +16,39 @@ const TINY_BODY_DIVISOR: u64 = 64;
 #[derive(Clone, Debug)]
 pub struct BodyBudget {
     max_bytes: u64,
-    reserved_bytes: Arc<Mutex<u64>>,
+    usage: Arc<Mutex<BudgetUsage>>,
     read_free_bytes: fn() -> usize,
+}
+
+#[derive(Debug, Default)]
+struct BudgetUsage {
+    reserved_bytes: u64,
+    /// The number of reservations that are not tiny.
+    large_body_count: usize,
 }
 
 impl BodyBudget {
     /// Returns a budget of `max_bytes`, all of which one body may take.
     pub fn new(max_bytes: u64) -> Self {
-        Self { max_bytes, reserved_bytes: Arc::default(), read_free_bytes: || usize::MAX }
+        Self { max_bytes, usage: Arc::default(), read_free_bytes: || usize::MAX }
     }
 
-    /// Admits a body beside others only while `read_free_bytes` says that the process can grow by what they all need.
+    /// Admits a second body that is not tiny only while `read_free_bytes` says that the process can grow by what all need.
     pub fn with_free_memory(self, read_free_bytes: fn() -> usize) -> Self {
         Self { read_free_bytes, ..self }
     }
 
     pub(crate) fn create_reservation(&self) -> BodyReservation {
         BodyReservation { budget: self.clone(), byte_count: 0 }
+    }
+
+    fn is_large(&self, byte_count: u64) -> bool {
+        byte_count > self.max_bytes / TINY_BODY_DIVISOR
+    }
+
+    fn release_bytes(&self, usage: &mut BudgetUsage, byte_count: u64) {
+        usage.reserved_bytes -= byte_count;
+        usage.large_body_count -= usize::from(self.is_large(byte_count));
     }
 }
 
@@ -46,8 +62,8 @@ pub struct BodyReservation {
 impl BodyReservation {
     /// Adds `byte_count`. A failure releases the whole share under the same lock, so competing bodies never all fail.
     pub(crate) fn grow(&mut self, byte_count: u64) -> Result<()> {
-        let (max_bytes, mut reserved_bytes) = (self.budget.max_bytes, self.budget.reserved_bytes.lock());
-        *reserved_bytes -= self.byte_count;
+        let (max_bytes, mut usage) = (self.budget.max_bytes, self.budget.usage.lock());
+        self.budget.release_bytes(&mut usage, self.byte_count);
         let byte_count = std::mem::take(&mut self.byte_count) + byte_count;
         if byte_count > max_bytes {
             let message = format!(
@@ -56,23 +72,25 @@ impl BodyReservation {
             return Err(Error::TooLarge { input: BODY_NAME.to_owned(), message });
         }
         let small_body_bytes = max_bytes / SMALL_BODY_DIVISOR;
-        let excess_bytes = (*reserved_bytes + byte_count).saturating_sub(max_bytes);
+        let total_bytes = usage.reserved_bytes + byte_count;
+        let excess_bytes = total_bytes.saturating_sub(max_bytes);
         if excess_bytes > if byte_count <= small_body_bytes { small_body_bytes } else { 0 } {
             return Err(Error::Overloaded);
         }
         // The copies of a body that are encoded and applied do not exist yet, and take about as much as it has reserved.
-        let needs_free_memory = *reserved_bytes > 0 && byte_count > max_bytes / TINY_BODY_DIVISOR;
-        if needs_free_memory && *reserved_bytes + byte_count > (self.budget.read_free_bytes)() as u64 {
+        let is_large = self.budget.is_large(byte_count);
+        if is_large && usage.large_body_count > 0 && total_bytes > (self.budget.read_free_bytes)() as u64 {
             return Err(Error::Overloaded);
         }
-        (*reserved_bytes, self.byte_count) = (*reserved_bytes + byte_count, byte_count);
+        (usage.reserved_bytes, self.byte_count) = (total_bytes, byte_count);
+        usage.large_body_count += usize::from(is_large);
         Ok(())
     }
 }
 
 impl Drop for BodyReservation {
     fn drop(&mut self) {
-        *self.budget.reserved_bytes.lock() -= self.byte_count;
+        self.budget.release_bytes(&mut self.budget.usage.lock(), self.byte_count);
     }
 }
 
@@ -90,5 +108,18 @@ mod tests {
         first.grow(5_000).unwrap();
         second.grow(100).unwrap();
         assert!(matches!(second.grow(1), Err(Error::Overloaded)));
+    }
+
+    #[test]
+    fn tiny_bodies_do_not_starve_a_body_above_the_free_memory() {
+        let budget = BodyBudget::new(6_400).with_free_memory(|| 1_000);
+        let mut tiny_bodies = [(); 3].map(|()| budget.create_reservation());
+        tiny_bodies.iter_mut().for_each(|body| body.grow(100).unwrap());
+        for _ in 0..2 {
+            let mut large_body = budget.create_reservation();
+            large_body.grow(2_000).unwrap();
+            large_body.grow(3_000).unwrap();
+            assert!(matches!(budget.create_reservation().grow(101), Err(Error::Overloaded)));
+        }
     }
 }

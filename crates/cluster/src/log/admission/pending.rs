@@ -13,6 +13,8 @@ use userseq_model::{Error, ErrorCode, Result};
 
 /// Every batch counts as at least this many events, so that tiny batches cannot queue without bound.
 const MIN_BATCH_COST: usize = 64;
+/// A queue that holds up to this fraction of its capacity admits a batch of any size, so a light feed cannot starve one.
+const NEARLY_EMPTY_DIVISOR: usize = 8;
 /// A few large batches may be slow without a queue, so only this many overdue ones start the limit.
 const MAX_OVERDUE_BATCH_COUNT: usize = 16;
 /// This many batches may be pending however few were committed. Such a queue counts as short.
@@ -43,17 +45,17 @@ pub(super) struct PendingBatches {
 }
 
 impl PendingBatches {
-    /// Creates a queue of at most `capacity` events.
+    /// Creates a queue that is full at `capacity` events.
     pub fn new(capacity: usize, max_delay: Duration) -> Self {
         let (base_delay, batches, cost, next_number, commits, committed_cost) = Default::default();
         let limit_end_time = Instant::now();
         Self { capacity, max_delay, base_delay, batches, cost, next_number, commits, committed_cost, limit_end_time }
     }
 
-    /// Adds a batch and returns its number. A batch above the capacity needs an empty queue.
+    /// Adds a batch and returns its number. A batch above the capacity needs a nearly empty queue.
     pub fn insert(&mut self, event_count: usize) -> Result<u64> {
         let cost = event_count.max(MIN_BATCH_COST).min(self.capacity);
-        if self.cost + cost > self.capacity {
+        if self.cost + cost > self.capacity && self.cost > self.capacity / NEARLY_EMPTY_DIVISOR {
             self.start_limiting();
             let message = format!("the queue of uncommitted batches is full ({} events)", self.capacity);
             return Err(Error::new(ErrorCode::Overloaded, message));
