@@ -50,6 +50,7 @@ The guess above about Markov's buffers was right, but fewer rows for each piece 
 
 These are single runs on a saturated machine, with equal answers. The second change may cost such a bot a fifth more CPU for those two models. A bot now has one part for each 200 MB of a query's budget.
 Under a limit of 4 GB, all seven models ran in five parts, with 606 MB and 21 CPU seconds. They still miss ten seconds on fewer than three cores.
+Dividing the rows equally [was slow for skewed types](bugs/bug-bot-with-many-event-types-is-slow.md), so a part is now halved only while its total exceeds that number.
 
 ## Periods
 

@@ -23,9 +23,6 @@ PATHS = {
     "label": "channel",
 }
 SLOW_PATHS = pytest.mark.xfail(raises=pytest.fail.Exception, reason="Skipping repeats costs more with each event type")
-SLOW_ATTRIBUTION = pytest.mark.xfail(
-    raises=pytest.fail.Exception, reason="Over 128 event types shorten each part of a series, which visits them all"
-)
 
 
 def write_bot_events(path, type_count):
@@ -46,7 +43,7 @@ def write_bot_events(path, type_count):
 @pytest.mark.parametrize(
     ("query", "type_count"),
     [
-        pytest.param(ATTRIBUTION, 1000, marks=SLOW_ATTRIBUTION),
+        (ATTRIBUTION, 1000),
         (ATTRIBUTION, 100),
         pytest.param(PATHS, 1000, marks=SLOW_PATHS),
         (PATHS, 100),

@@ -9,8 +9,8 @@ use crate::scan::{EventRef, Series, SortedRuns};
 
 /// The rows of each piece that are listed at a time.
 const PART_ROWS: usize = 2048;
-/// More pieces than this divide their rows among them, down to a minimum for each.
-const MAX_FULL_PIECE_COUNT: usize = 128;
+/// A part with more rows than this in all pieces together takes fewer of each, down to a minimum.
+const MAX_TOTAL_PART_ROWS: usize = 128 * PART_ROWS;
 const MIN_PART_ROWS: usize = 128;
 
 /// An event of a series that borrows nothing, so that buffers of them outlive a user.
@@ -40,18 +40,31 @@ impl Series<'_> {
     /// timestamp that has too many rows to list, which are usually empty.
     #[inline]
     pub fn split_off_part(self, times: &mut Range<Timestamp>) -> [Range<Timestamp>; 2] {
-        let row_count = match self.pieces.len() {
-            ..=MAX_FULL_PIECE_COUNT => PART_ROWS,
-            piece_count => (MAX_FULL_PIECE_COUNT * PART_ROWS / piece_count).max(MIN_PART_ROWS),
-        };
+        let (start, mut row_count) = (times.start, PART_ROWS);
+        let mut end = self.find_part_end(times, row_count);
+        // The last timestamp is not counted, since it may be a tie that is not listed.
+        while row_count > MIN_PART_ROWS
+            && self.pieces.len() * row_count > MAX_TOTAL_PART_ROWS
+            && start < end
+            && self.pieces.iter().map(|piece| piece.find_rows(&(start..end - 1)).len()).sum::<usize>()
+                > MAX_TOTAL_PART_ROWS
+        {
+            row_count /= 2;
+            end = self.find_part_end(times, row_count);
+        }
+        let tie_start = end - i64::from(start < end && self.has_large_tie(end - 1));
+        times.start = end;
+        [start..tie_start, tie_start..end]
+    }
+
+    /// Returns the end of the first timestamp in `times` at which a piece exceeds `row_count` rows, or else that of `times`.
+    #[inline]
+    fn find_part_end(self, times: &Range<Timestamp>, row_count: usize) -> Timestamp {
         let limits = self.pieces.iter().filter(|piece| piece.rows().len() > row_count).filter_map(|piece| {
             let row = piece.seek(times.start) + row_count;
             (row < piece.rows().end).then(|| piece.get_event(row).time + 1)
         });
-        let (start, end) = (times.start, limits.fold(times.end, Timestamp::min));
-        let tie_start = end - i64::from(start < end && self.has_large_tie(end - 1));
-        times.start = end;
-        [start..tie_start, tie_start..end]
+        limits.fold(times.end, Timestamp::min)
     }
 
     /// Returns whether `time` has too many rows to list.
