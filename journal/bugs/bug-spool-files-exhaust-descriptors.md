@@ -6,6 +6,6 @@
 
 **Cause.** Each slow body opens a temporary file, from the half of the descriptors that the limit on connections leaves to the store.
 
-**Fix.** Open. The number of those files needs a bound.
+**Fix.** The files take at most 1/32 of the descriptors. Further slow bodies stay in memory, as they do beside a full disk.
 
 **Test.** `test_spool_descriptors.py`.

@@ -15,10 +15,9 @@ CONNECTION_COUNT = 470
 # Their files take about 160 descriptors.
 DATASET_COUNT = 24
 BODY = b"user_id,timestamp,event_type\nana,1790000000,view\n"
-OPEN_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="no limit counts the descriptors of spool files")
 
 
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=OPEN_BUG), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_node_stays_in_service_beside_slow_senders(has_trigger):
     """The trigger is a pause of 3 s within each body, instead of before each request."""
     with ManualCluster(1) as cluster, ExitStack() as stack:
