@@ -65,7 +65,8 @@ def run_servers() -> Iterator[tuple[Cluster, str]]:
 
 
 def are_equal(value: Any, expected: Any) -> bool:
-    if isinstance(value, float | Decimal) and isinstance(expected, int | float | Decimal):
+    is_inexact = isinstance(value, float) or (isinstance(value, Decimal) and not isinstance(expected, int))
+    if is_inexact and isinstance(expected, int | float | Decimal):
         return math.isclose(value, expected, rel_tol=1e-11, abs_tol=1e-11)
     if isinstance(value, datetime) and isinstance(expected, datetime) and value.tzinfo and expected.tzinfo:
         return value.timestamp() == expected.timestamp()
