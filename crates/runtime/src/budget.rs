@@ -21,9 +21,6 @@ const MIN_LOAD: f64 = 0.05;
 const MIN_FEED_SHARE: f64 = 0.2;
 /// The share of the cores, of the disk's time and of the rate of repair that other work always has.
 const MIN_BACKGROUND_SHARE: f64 = 0.1;
-/// From this query load on, other work has only its minimum share. It stretches the scans, and so would otherwise raise
-/// their load until they queue for seconds (`journal/full-size-0.6.0.md`).
-const FULL_LOAD: f64 = 0.7;
 /// The longest pause before a job. A larger debt is forgiven.
 const MAX_START_PAUSE: Duration = Duration::from_secs(3);
 /// The longest pause within a job, which may hold a lock.
@@ -85,8 +82,9 @@ impl Budget {
             Resource::FeedCpu | Resource::ReplicationCpu => {
                 Some(get_spare_share(self.cpu_load, MIN_FEED_SHARE)? * self.core_count)
             }
+            // Such jobs stretch the scans by about their minimum share, and so would count twice.
             Resource::BackgroundCpu => {
-                Some((get_spare_share(self.cpu_load / FULL_LOAD, 0.0)? + MIN_BACKGROUND_SHARE) * self.core_count)
+                Some((get_spare_share(self.cpu_load, 0.0)? + MIN_BACKGROUND_SHARE) * self.core_count)
             }
             Resource::BackgroundDisk => get_spare_share(self.disk_load, MIN_BACKGROUND_SHARE),
         }
@@ -186,9 +184,9 @@ mod tests {
     }
 
     #[test]
-    fn background_work_falls_to_a_tenth_before_the_queries_fill_the_cores() {
-        let loads = [(0.0, 0.0), (0.42, 0.0), (0.71, 0.0), (1.0, 0.0), (0.0, 0.0)];
-        assert_eq!(measure_usage(1, 1, Resource::BackgroundCpu, &loads), [100, 50, 10, 10, 100]);
+    fn background_work_gets_what_queries_leave_and_a_tenth() {
+        let loads = [(0.0, 0.0), (0.6, 0.0), (1.0, 0.0), (0.0, 0.0)];
+        assert_eq!(measure_usage(1, 1, Resource::BackgroundCpu, &loads), [100, 50, 10, 100]);
     }
 
     #[test]
