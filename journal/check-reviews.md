@@ -309,3 +309,17 @@ A tester who had written none of them read the tests that 68bc881a changed.
 | The tests of backup, of descriptors and of the rolling restart use `ingest FILE` instead of standard input. | Yes. | Their rows have ids, so they are still live batches. No assertion changed. |
 | The late clicks of two tests in `commands/deletion.rs` gain an `event_id`. | Yes. | They are live rows again. Those tests no longer have a late file without ids. |
 | Four tests lose their `xfail`, and `test_ingest_chooses_batches.py` is new. | Stricter. | No limit or workload changed. No test restarts a node between the batches of a file and a later refusal. |
+
+## Files as one commit, voters, the workbench and SQL
+
+Testers who had written none of them read the tests that these commits changed.
+
+| change | as strict? | reason and outcome |
+|---|---|---|
+| The storage model's `count_overlaps` follows the tie rule of d6677fa5. | No. | It mirrored a regression, which the tester then found. |
+| The tests of an ingested file's batches, of signals and of a keyed deletion, and two narrowed expected failures (2e2c1b99, 0e3da8c9). | Stricter. | "Distant batches" now tests one load. |
+| Tests of restores pass `--with-erased-users` (a3c2466c). | Yes. | They keep their assertions. The pair check never meets the refusal. |
+| `test_marks.py` and `test_pages.py` of the workbench (bdf0b20a). | No. | They lost a complete backward path and the remedy of a 403. Both have new tests. Two others are as strict, and one is skipped in Firefox, where its harness hangs. |
+| The reference calls backward paths `open` while `to` is after `complete_until` (11b4a9ba). | Right on its own. | Such paths can still gain anchors. The documented definition changed with it. |
+| `sql_check` skips a mismatch if PostgreSQL gives our rows without sorts. | Slightly looser. | With a row removed from our answers, 95 of 95 still counted as wrong. |
+| Its `are_equal` gave a decimal beside an integer a tolerance. | No. | That comparison is exact again. |

@@ -21,3 +21,8 @@ A prepared load knows which rows it replaces, so the merge runs on its inputs wi
 - **It is published 2 s after the load is visible,** not when the load is applied. Publishing replaces a cached input by its hundreds of files, which the queries of earlier snapshots would have to read.
 - **It leaves room for the load.** A tester showed that the first stores' outputs could take the disk space that the others needed for the load itself (`test_load_that_fits_commits_after_queries`).
 - **The commit waits longer for slow replicas,** since preparing takes longer, and the scans of an unprepared replica move to peers that have not cached them.
+
+## Result
+
+[On 300 machines](full-size-0.6.0.md) at 10 queries a second, no query failed while the load was prepared, which took 90 s. In the two minutes after the commit and the expiry, 189 of 1,220 failed. There is no run of the same cluster without
+prepared merges, so **their gain alone is unmeasured.** Release 0.5.0 failed 30% for four minutes at half that rate.
