@@ -22,7 +22,7 @@ The analyst mix ran beside 47,000 live events a second. Each row is one run, and
 
 CHECK_RESULT
 
-No machine was lost to its memory. The highest resident size was 3.68 GB. The run cost about CORE_HOURS core-hours.
+No machine was lost to its memory. The highest resident size was 3.67 GB. The run cost about CORE_HOURS core-hours.
 
 ## The limit
 
@@ -50,7 +50,7 @@ processes / disk wait / the host / idle, in percent.
 | The repair and the rebalancing, beside base swaps | B | **71 of 3,768** in both | about 1.5 | 0.15 (0.6) | 0.34 (2.4) | 1.4 (8.1) | 37 / 16 / 8 / 1 / 4 / 34 | Single machines with a quarter of the core in background threads, and twice the CPU per user. |
 | The paused zone again, on 295 machines | C | **27 of 442** | 6.8; miss | 1.7 | 5.9 | 14 | 34 / 32 / 11 / 2 / 6 / 15 | In the pause: three machines, of which two were voters and one was becoming one. |
 | 6/s, from 50 s after the zone's return: **held** | C | 0 of 354 | 0.55; 2.5 | 0.14 (0.5) | 0.29 (1.0) | 0.59 (2.2) | 31 / 15 / 8 / 0 / 4 / 42 | As in the evening. |
-| A second night, 10/s, 25 minutes after the first: from its commit | C | **938 of 10,670** in all | about 7 | 0.40 (2.5) | 1.9 (5.9) | 5.9 (10) | 42 / 24 / 10 / 1 / 5 / 18 | Queues, at 24 s of CPU a query. Staging failed none. At 7/s afterwards, 63 of 701 failed. |
+| A second night, 10/s: from its commit, 42 minutes after the first | C | **938 of 10,670** in all | about 7 | 0.40 (2.5) | 1.9 (5.9) | 5.9 (10) | 42 / 24 / 10 / 1 / 5 / 18 | Queues, at 24 s of CPU a query. Staging failed none. At 7/s afterwards, 63 of 701 failed. |
 
 | writing, with build A | took | limit | time |
 |---|---|---|---|
@@ -62,7 +62,7 @@ When the leader was killed under the full feed, its successor declared only that
 ## What stands in the way
 
 - **The evening is limited by CPU and by the machines' changing speeds.** The cluster answers 13 queries a second at most.
-- **A night makes scans costlier until the bases are swapped:** 17 s of CPU a query after one, and 24 s after a second one whose predecessor's swaps had not ended. At 10/s the swaps get about a tenth of a core. Which masks or
+- **A night makes scans costlier until the bases are swapped:** 17 s of CPU a query after one, and 24 s after a second one, before which the swaps had probably not ended. At 10/s the swaps get about a tenth of a core. Which masks or
   layers cost that much was not examined, and no night ran at a lower rate, so **the rate that a night holds is unknown.**
 - **A lost zone does not fit in 4 GB.** The cache holds about one share. At 29 to 39 s a query, 3 a second need 45 to 60% of the survivors' cores, and the feed, the network and the host take 35%.
 - **Voters are busy under the full feed.** A new one receives 82 MB of idempotency keys, and its network threads took 47% of a core. Its share shrinks only as fast as its peers may take uncached users, and failovers ignore speeds.
