@@ -20,9 +20,9 @@ The analyst mix ran beside 47,000 live events a second. Each row is one run, and
 | B | A with the changes to the cluster and its storage up to 946a12b9, above all [prepared merges](prepared-merge.md). |
 | C | B with those up to 6e2fbc5a: speeds after a fault, a longer admission queue, and a smaller background budget that was then undone. |
 
-CHECK_RESULT
+17 sampled answers, one of each run, and the event counts of all 3,401 snapshots that were read equal the reference. Paths by page were not sampled. The check took the machines 5 to 11 minutes.
 
-No machine was lost to its memory. The highest resident size was 3.67 GB. The run cost about CORE_HOURS core-hours.
+No machine was lost to its memory. The highest resident size was 3.67 GB. The run cost about 650 core-hours.
 
 ## The limit
 
