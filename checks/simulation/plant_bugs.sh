@@ -36,7 +36,7 @@ plant_bug "skipped fsync of segments and staged slices" cluster/src/slices/store
   'disk.write_atomic(&path, content)' \
   'disk.create_file(&path).and_then(|mut file| file.append(content))'
 plant_bug "delta retired early" storage/src/store/merge.rs \
-  'Some(if keeps_history { Sequence::ZERO } else { output.sequences[0] })' 'Some(Sequence::ZERO)'
+  'if keeps_history { Sequence::ZERO } else { self.find_last_change(&self.inputs) }' 'Sequence::ZERO'
 plant_bug "range answered twice" cluster/src/query/scanner.rs \
   '.scan(&request, &inputs, &control)' \
   '.scan(&request, &[&inputs[..], &inputs[2.min(inputs.len())..]].concat(), &control)'
