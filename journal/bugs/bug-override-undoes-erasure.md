@@ -15,7 +15,7 @@ a node without a vote may have received more commits than the surviving voter.
 clusters cannot be compared, so any erasure refuses a backup of another one. A backup of an earlier release was first taken for one of this cluster. A tester restored one
 into a new cluster, whose sequences were lower, and an erased user returned. It now counts as one of another cluster.
 
-`override-quorum` first reads the erasures in the newest state of any reachable node, and then proposes them again with their keys. Those that survived change nothing.
+`override-quorum` first reads the erasures in the newest state of any reachable node, and the survivor [appends them](bug-interrupted-override-forgets-erasures.md) again with their keys. Those that survived change nothing.
 
 **What cannot be known.**
 
@@ -26,7 +26,7 @@ into a new cluster, whose sequences were lower, and an erased user returned. It 
 - An erasure from before the upgrade. Recording those of a replayed log failed the test of replays: voters have checkpoints at different positions, and would disagree.
 
 **Not covered, though it could be known.** An erasure in a copy of the dataset under a third name. One whose reissued sequence, after an override, is below the snapshot of a backup of the
-lost history. The erasures of an override that is interrupted after it has taken effect. Both commands therefore keep their warnings.
+lost history. Both commands therefore keep their warnings.
 
 **Tests.** `checks/regressions/deletion/test_restore_after_erasure.py`, `override_repeats_an_erasure_that_only_a_node_without_a_vote_has_seen`, and for the first limit
 `test_override_quorum_warns_of_lost_erasure_that_can_be_repeated`.

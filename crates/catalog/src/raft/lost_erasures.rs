@@ -1,4 +1,4 @@
-//! Repeats the erasures that a quorum override loses, if a reachable node has seen them commit.
+//! Collects the erasures that a quorum override would lose, if a reachable node has seen them commit.
 //!
 //! The surviving log may be behind the state that a node without a vote has received. That state names the users of each
 //! erasure above its log floor, and the node discards it once the override has taken effect.
@@ -13,7 +13,7 @@ use userseq_runtime::Request;
 use super::machine::StateMachine;
 use super::recovery::replay_log;
 use crate::context::Context;
-use crate::{CatalogError, CommitDeletion, DeleteEvents, Position, Sequence, client};
+use crate::{CatalogError, Position, RepeatErasure};
 
 #[derive(Serialize, Deserialize)]
 struct DescribeState;
@@ -30,10 +30,8 @@ struct ListErasures;
 impl Request for ListErasures {
     // Without the prefix `catalog.`, so that it does not share a connection with heartbeats.
     const SERVICE: &'static str = "list_erasures";
-    type Response = Erasures;
+    type Response = Vec<RepeatErasure>;
 }
-
-type Erasures = Vec<(Sequence, DeleteEvents)>;
 
 pub(super) fn register_services(context: &Arc<Context>) {
     context.serve(|context, DescribeState| async move {
@@ -45,7 +43,7 @@ pub(super) fn register_services(context: &Arc<Context>) {
 
 /// Returns the erasures in the newest state of any reachable node. Asks the seeds and the members in the own log, and then
 /// the members that those name.
-pub(super) async fn collect_erasures(context: &Arc<Context>) -> Result<Erasures, CatalogError> {
+pub(super) async fn collect_erasures(context: &Arc<Context>) -> Result<Vec<RepeatErasure>, CatalogError> {
     let mut addresses = BTreeSet::from_iter(context.iter_seeds().cloned().chain([context.rpc.address().to_owned()]));
     addresses.extend(list_logged_addresses(context).await.unwrap_or_default());
     let mut positions = BTreeMap::new();
@@ -72,18 +70,4 @@ async fn list_logged_addresses(context: &Context) -> Option<Vec<String>> {
     let machine = StateMachine::open(context.environment().clone(), context.disk.clone(), Arc::default()).await.ok()?;
     let state = replay_log(context, log, machine).await.ok()?;
     Some(state.members.values().map(|member| member.peer.address.clone()).collect())
-}
-
-/// Commits those of `erasures` that the surviving log lacks. It recognizes the others by their keys.
-pub(super) async fn repeat_erasures(context: &Context, erasures: Erasures) -> Result<(), CatalogError> {
-    // The state may have forgotten the key of an erasure at or below the floor, which both histories include.
-    let log_floor = client::read_linearizable(context).await?.log_floor;
-    for (_, erasure) in erasures.into_iter().filter(|(sequence, _)| *sequence > log_floor) {
-        match client::propose(context, CommitDeletion(erasure)).await {
-            // A rejection means that the surviving log lacks the dataset.
-            Ok(_) | Err(CatalogError::Rejected(_)) => {}
-            Err(error) => return Err(error),
-        }
-    }
-    Ok(())
 }

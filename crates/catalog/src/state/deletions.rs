@@ -141,13 +141,14 @@ impl CatalogState {
         self.last_erasures.get(&hash_dataset_name(dataset_name)).copied()
     }
 
-    /// Returns the sequence and the command of each erasure whose users the state still names.
-    pub(crate) fn list_repeatable_erasures(&self) -> Vec<(Sequence, DeleteEvents)> {
+    /// Returns a command for each erasure whose users the state still names.
+    pub(crate) fn list_repeatable_erasures(&self) -> Vec<RepeatErasure> {
         let erasures = self.deletions.iter().filter(|(_, deletion)| matches!(deletion.kind, DeletionKind::Erasure(_)));
-        let create_command = |deletion: &Deletion| {
-            Some(DeleteEvents { dataset_id: deletion.dataset_id, filter: deletion.filter.clone()?, key: deletion.key? })
+        let create_command = |(&sequence, deletion): (&Sequence, &Deletion)| {
+            let (dataset_id, filter, key) = (deletion.dataset_id, deletion.filter.clone()?, deletion.key?);
+            Some(RepeatErasure { sequence, erasure: CommitDeletion(DeleteEvents { dataset_id, filter, key }) })
         };
-        erasures.filter_map(|(sequence, deletion)| Some((*sequence, create_command(deletion)?))).collect()
+        erasures.filter_map(create_command).collect()
     }
 
     fn find_deletion(&self, key: IdempotencyKey) -> Option<Sequence> {
@@ -292,6 +293,28 @@ impl Proposal for CommitDeletion {
             *last_sequence = sequence.max(*last_sequence);
         }
         Ok(sequence)
+    }
+}
+
+/// Follows a quorum override, and commits `erasure` unless the surviving log has it. Its key shows that.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct RepeatErasure {
+    /// The sequence that `erasure` had before the override.
+    pub(crate) sequence: Sequence,
+    pub(crate) erasure: CommitDeletion,
+}
+
+impl Proposal for RepeatErasure {
+    type Reply = ();
+
+    fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
+        // The state may have forgotten the key of an erasure at or below the floor, which both histories include.
+        if self.sequence > state.log_floor && state.apply(&self.erasure).is_ok() {
+            return Ok(());
+        }
+        // No deletion will redact this entry, which has the user ids.
+        state.redact_entries(self.sequence);
+        Ok(())
     }
 }
 
