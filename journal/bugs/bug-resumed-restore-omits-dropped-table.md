@@ -7,7 +7,7 @@ rows. The repeated command exited with 0, and queries got 400 or the other table
 
 **Cause.** A commit under the table's load key counted as proof that the dataset still had that content.
 
-**Fix.** The list of tables names the commit that put each. A resumed restore refuses a table of another commit, and a table that
+**Fix.** The list of tables names the commit that put each. A resumed restore refuses a table of another commit, and [puts again](bug-refused-restore-keeps-erased-user.md) a table that
 is missing although its commit is visible. Reports were already compared by content, and are put again.
 
 **Limit.** A restore takes no lock, so a table that is changed while the command runs keeps that later change.

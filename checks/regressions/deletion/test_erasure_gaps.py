@@ -14,14 +14,11 @@ from support.manual_cluster import ManualCluster
 CONTENT = "user_id,timestamp,event_type\nana,2026-11-01,click\nben,2026-11-01,click\n"
 
 
-def mark_open_bug(value, reason):
-    return pytest.param(value, marks=pytest.mark.xfail(raises=pytest.fail.Exception, reason=reason))
-
-
-@pytest.mark.parametrize("erased_dataset", [mark_open_bug("ads", "A refused restore keeps its audiences"), "copy"])
+@pytest.mark.parametrize("erased_dataset", ["ads", "copy"])
 def test_refused_restore_leaves_no_erased_user(erased_dataset):
     """Steps: back up `ads` with an audience. Pause its restore into `copy` once that has the audience, erase a user from
-    `erased_dataset`, and resume the restore, which is refused. Then export the audience of `copy`.
+    `erased_dataset`, and resume the restore, which is refused. Then export the audience of `copy`, and finish the restore
+    with `--with-erased-users`.
     """
     with Cluster(1) as cluster:
         rows = "".join(f"user-{index},2026-11-01,click\n" for index in range(300_000))
@@ -42,6 +39,42 @@ def test_refused_restore_leaves_no_erased_user(erased_dataset):
         result = cluster.run_command("audience", "export", "copy", "buyers", output_path)
         if result.returncode == 0 and "ana" in output_path.read_text():
             pytest.fail(f"the audience of the refused restore is {output_path.read_text()!r}")
+        cluster.run_checked_command("restore", "copy", backup_path, "--with-erased-users")
+        assert count_table_rows(cluster, "copy") == {"buyers": 2}
+
+
+def count_table_rows(cluster, dataset):
+    tables = cluster.request("GET", f"/v1/datasets/{dataset}/tables")[1]["tables"]
+    return {table["name"]: table["row_count"] for table in tables}
+
+
+def test_refused_resumption_drops_only_user_tables_of_unfinished_restore():
+    """Steps: restore a backup with an audience and a lookup table while its file of events is missing. Erase a user from
+    its source. Repeat that without and with `--with-erased-users`, twice, and then let the restore finish.
+    """
+    with Cluster(1) as cluster:
+        cluster.run_checked_command("load", "ads", cluster.write_file("a.csv", CONTENT))
+        cluster.run_checked_command(
+            "audience", "import", "ads", "buyers", cluster.write_file("b.csv", "user_id\nana\n")
+        )
+        table_path = cluster.write_file("c.csv", "event_type,label\nclick,Click\n")
+        cluster.run_checked_command("table", "put", "ads", "labels", table_path, "--key", "event_type")
+        backup_path = cluster.directory / "backup"
+        cluster.run_checked_command("backup", "ads", backup_path)
+        cluster.run_checked_command("erase", "ads", "ana", "--yes")
+        part_path = next(backup_path.glob("part-*"))
+        moved_path = part_path.rename(cluster.directory / "moved-part")
+        for _ in range(2):
+            assert cluster.run_command("restore", "copy", backup_path, "--with-erased-users").returncode != 0
+            assert count_table_rows(cluster, "copy") == {"buyers": 1, "labels": 1}
+            assert 'dropped the restored table "buyers"' in cluster.run_command("restore", "copy", backup_path).stderr
+            assert count_table_rows(cluster, "copy") == {"labels": 1}
+        moved_path.rename(part_path)
+        cluster.run_checked_command("restore", "copy", backup_path, "--with-erased-users")
+        cluster.run_checked_command("erase", "copy", "ben", "--yes")
+        cluster.run_checked_command("erase", "copy", "--before", "2027-01-01T00:00:00Z", "--yes")
+        assert cluster.run_command("restore", "copy", backup_path).returncode != 0
+        assert count_table_rows(cluster, "copy") == {"buyers": 1, "labels": 1}
 
 
 @pytest.mark.releases
@@ -62,9 +95,7 @@ def test_second_restore_of_earlier_release_is_refused_after_erasure(release):
 
 
 @pytest.mark.extended
-@pytest.mark.parametrize(
-    "sync_delay_seconds", [mark_open_bug(1, "An override that times out forgets the erasures that it has collected"), 0]
-)
+@pytest.mark.parametrize("sync_delay_seconds", [1, 0])
 def test_override_on_slow_disk_repeats_erasure(sync_delay_seconds):
     """Steps, on four nodes: kill a voter, erase a user, and kill the other two voters once the fourth node has seen that.
     Start the first with syncs of `sync_delay_seconds`, and override the quorum until that succeeds.

@@ -6,13 +6,14 @@ use bytes::Bytes;
 use tokio::task::JoinSet;
 use userseq_client::wire::{
     CommitOptions, ExportFilter, Load, LoadCommit, LoadRequest, OffsetsBySource, Report, ReportDefinition, TableList,
-    TableSummary, redact_user_id,
+    TableSelection, TableSummary, redact_user_id,
 };
 use userseq_client::{Client, ClientError};
 use userseq_formats::Format;
 use userseq_loader::Loader;
 use userseq_model::{
     ConflictPolicy, DeclaredKey, ErrorCode, OffsetRange, OffsetUpdate, RESTORE_KEY_PREFIX, Rename, Schema, Table,
+    USER_KEY,
 };
 
 use crate::chain::EarlierBackups;
@@ -79,15 +80,28 @@ pub async fn restore_backup(
         Err(error) if error.code() == Some(ErrorCode::NotFound) => (false, None, None),
         outcome => {
             let tables = outcome?;
+            // The snapshot of a slow list may have expired. A list of no table names a new one with every acknowledged commit.
+            let empty_selection = TableSelection { name: Some(String::new()), ..TableSelection::default() };
+            let snapshot = client.select_tables(dataset, &empty_selection).await?.snapshot;
             let (event_count, response) =
-                count_events(client, dataset, &ExportFilter::default(), Some(tables.snapshot)).await?;
+                count_events(client, dataset, &ExportFilter::default(), Some(snapshot)).await?;
             (event_count > 0, response.complete_until, Some(tables))
         }
     };
-    let find_table_sequence = |name: &str| tables.as_ref()?.sequences.get(name).copied();
-    let check_erasures = async || match options.allows_erased_users {
-        true => Ok(()),
-        false => check_no_later_erasure(client, dataset, &manifest.plan).await,
+    let check_erasures = async || {
+        if options.allows_erased_users {
+            return Ok(());
+        }
+        let outcome = check_no_later_erasure(client, dataset, &manifest.plan).await;
+        if let Err(BackupError::Refused(reason)) = &outcome
+            && let Err(error) = drop_restored_user_tables(client, dataset, manifest, warn).await
+        {
+            return Err(BackupError::Refused(format!(
+                "{reason}. The audiences and user tables of dataset {dataset:?} may have those users, and could not be \
+                 dropped: {error}"
+            )));
+        }
+        outcome
     };
     let mut stored_reports = Vec::new();
     if !has_events {
@@ -98,11 +112,13 @@ pub async fn restore_backup(
                  the dataset, or restore into a new one"
             )));
         }
-        if let Some(TableList { tables, .. }) = &tables {
+        if let Some(list @ TableList { tables, .. }) = &tables {
             stored_reports = client.list_reports(dataset, true).await?;
             check_no_other_content(dataset, manifest, tables, &stored_reports)?;
             for table in tables {
-                check_table_is_restored(client, dataset, manifest, table, find_table_sequence(&table.name)).await?;
+                if !is_table_restored(client, dataset, manifest, table, list).await? {
+                    return Err(create_content_error(dataset, &table.name, "is not that of the backup"));
+                }
             }
         }
         check_erasures().await?;
@@ -116,7 +132,7 @@ pub async fn restore_backup(
             restore_offsets(client, dataset, offsets).await?;
         }
     }
-    let load_key = format!("{RESTORE_KEY_PREFIX}{}", manifest.plan.pin_id);
+    let load_key = format_load_key(manifest);
     let load = client.begin_load(dataset, Some(&load_key)).await?;
     let loader = Loader { client, dataset, load_id: load.load_id };
     match load.committed {
@@ -137,17 +153,8 @@ pub async fn restore_backup(
     let mut renewal = JoinSet::new();
     renewal.spawn(keep_load_open(client.clone(), dataset.to_owned(), load_key));
     for table in iter_restored_tables(manifest) {
-        let load = begin_table_load(client, dataset, manifest, table).await?;
-        if let Some(LoadCommit { sequence, .. }) = load.committed {
-            let is_visible = tables.as_ref().is_some_and(|tables| sequence <= tables.snapshot);
-            if is_visible && find_table_sequence(&table.name).is_none() {
-                return Err(BackupError::Refused(format!(
-                    "table {:?} was dropped after commit {sequence} restored it into dataset {dataset:?}; drop the \
-                     dataset, or restore into a new one",
-                    table.name
-                )));
-            }
-        } else {
+        let load = begin_table_load(client, dataset, manifest, table, tables.as_ref()).await?;
+        if load.committed.is_none() {
             let (loader, table) = (Loader { load_id: load.load_id, ..loader }, table.to_definition().to_table());
             reader.restore_parts(&loader, &load, Some(&table)).await?;
             loader.commit(CommitOptions::default()).await?;
@@ -176,6 +183,11 @@ pub async fn restore_backup(
     Ok(RestoreOutcome { commit: client.commit_load(dataset, load.load_id, options).await?, is_repeat: false })
 }
 
+/// Returns the idempotency key of the load of events.
+fn format_load_key(manifest: &Manifest) -> String {
+    format!("{RESTORE_KEY_PREFIX}{}", manifest.plan.pin_id)
+}
+
 /// Restarts the inactivity timeout of the load of events, which gets no slice while tables, reports or views are restored.
 async fn keep_load_open(client: Client, dataset: String, load_key: String) {
     loop {
@@ -185,31 +197,68 @@ async fn keep_load_open(client: Client, dataset: String, load_key: String) {
     }
 }
 
-/// Begins the load of `table` of the backup, or returns the one that an earlier run began.
-async fn begin_table_load(client: &Client, dataset: &str, manifest: &Manifest, table: &TableSummary) -> Result<Load> {
-    let request = LoadRequest { table: Some(table.to_definition()), ..LoadRequest::default() };
-    let key = format!("{RESTORE_KEY_PREFIX}{}-{}", manifest.plan.pin_id, table.name);
-    Ok(client.begin_load_with(dataset, Some(&key), &request).await?)
-}
-
-/// Fails unless an earlier run has restored `table`, which the commit `sequence` put. Equal columns do not prove equal
-/// rows.
-async fn check_table_is_restored(
+/// Begins the load of `table` of the backup, or returns the one that an earlier run began. A load whose table `list` shows
+/// as dropped or replaced is followed by another, whose key has the sequence of that load's commit.
+async fn begin_table_load(
     client: &Client,
     dataset: &str,
     manifest: &Manifest,
     table: &TableSummary,
-    sequence: Option<u64>,
-) -> Result<()> {
-    if let Some(saved_table) = iter_restored_tables(manifest).find(|saved_table| *saved_table == table) {
-        let load = begin_table_load(client, dataset, manifest, saved_table).await?;
+    list: Option<&TableList>,
+) -> Result<Load> {
+    let request = LoadRequest { table: Some(table.to_definition()), ..LoadRequest::default() };
+    let (pin_id, name) = (manifest.plan.pin_id, &table.name);
+    let is_removed =
+        |sequence| list.is_some_and(|list| sequence <= list.snapshot && list.sequences.get(name) != Some(&sequence));
+    let mut key = format!("{RESTORE_KEY_PREFIX}{pin_id}-{name}");
+    loop {
+        let load = client.begin_load_with(dataset, Some(&key), &request).await?;
         match load.committed {
-            Some(commit) if Some(commit.sequence) == sequence => return Ok(()),
-            Some(_) => {}
-            None => client.abort_load(dataset, load.load_id).await?,
+            Some(LoadCommit { sequence, .. }) if is_removed(sequence) => {
+                key = format!("{RESTORE_KEY_PREFIX}{pin_id}.{sequence}-{name}");
+            }
+            _ => return Ok(load),
         }
     }
-    Err(create_content_error(dataset, &table.name, "is not that of the backup"))
+}
+
+/// Returns whether a restore of the backup has put `table` of `list`. Equal columns do not prove equal rows.
+async fn is_table_restored(
+    client: &Client,
+    dataset: &str,
+    manifest: &Manifest,
+    table: &TableSummary,
+    list: &TableList,
+) -> Result<bool> {
+    if iter_restored_tables(manifest).all(|saved_table| saved_table != table) {
+        return Ok(false);
+    }
+    let load = begin_table_load(client, dataset, manifest, table, Some(list)).await?;
+    match load.committed {
+        Some(commit) => Ok(list.sequences.get(&table.name) == Some(&commit.sequence)),
+        None => Ok(client.abort_load(dataset, load.load_id).await.map(|()| false)?),
+    }
+}
+
+/// Drops the audiences and user tables that a restore of the backup has put, and that have not changed since. Spares
+/// those of a restore that has committed, since later erasures in `dataset` have covered them.
+async fn drop_restored_user_tables(client: &Client, dataset: &str, manifest: &Manifest, warn: fn(&str)) -> Result<()> {
+    let list = match client.list_tables(dataset, None).await {
+        Err(error) if error.code() == Some(ErrorCode::NotFound) => return Ok(()),
+        outcome => outcome?,
+    };
+    match client.resume_load(dataset, &format_load_key(manifest)).await {
+        Ok(load) if load.committed.is_some() => return Ok(()),
+        Err(error) if error.code() != Some(ErrorCode::NotFound) => return Err(error.into()),
+        _ => {}
+    }
+    for table in list.tables.iter().filter(|table| table.key == USER_KEY) {
+        if is_table_restored(client, dataset, manifest, table, &list).await? {
+            client.drop_table(dataset, &table.name).await?;
+            warn(&format!("dropped the restored table {:?}, since it may have erased users", table.name));
+        }
+    }
+    Ok(())
 }
 
 fn create_content_error(dataset: &str, name: &str, difference: &str) -> BackupError {
