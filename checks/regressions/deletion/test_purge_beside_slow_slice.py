@@ -1,7 +1,8 @@
-"""A complete purge leaves no row of an erased user in the temporary file of a slice whose load was aborted."""
+"""A complete purge leaves no row of an erased user in the temporary file of a slice whose load has ended."""
 
 import http.client
 import os
+import select
 import time
 from contextlib import closing, suppress
 from pathlib import Path
@@ -15,7 +16,6 @@ USER_ID = "erased-user-4711"
 PREFIX = f"user_id,timestamp,event_type\n{USER_ID},1790000000,view\n".encode()
 # The sender adds one empty line a second.
 MAX_WAIT_SECONDS = 150
-OPEN_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="an abort does not end the uploads of its load")
 
 
 def read_open_files(pid, directory):
@@ -28,7 +28,7 @@ def read_open_files(pid, directory):
 
 
 @pytest.mark.extended
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=OPEN_BUG), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_purge_covers_slice_of_aborted_load(has_trigger):
     """The trigger is that the slice is still arriving after the abort."""
     with Cluster(1) as cluster, closing(http.client.HTTPConnection("127.0.0.1", cluster.first_port)) as connection:
@@ -56,3 +56,26 @@ def test_purge_covers_slice_of_aborted_load(has_trigger):
             raise TimeoutError(f"the purge is incomplete after {MAX_WAIT_SECONDS} s")
         if USER_ID.encode() in read_open_files(cluster.pids[0], cluster.directory / "cluster"):
             pytest.fail(f"the purge is complete, but an open file of the node has {USER_ID}")
+
+
+@pytest.mark.extended
+def test_commit_ends_slice_of_abandoned_attempt():
+    """Steps: begin to send a slice. Commit its load with another attempt of that part, and erase its user."""
+    with Cluster(1) as cluster, closing(http.client.HTTPConnection("127.0.0.1", cluster.first_port)) as connection:
+        cluster.run_checked_command("dataset", "put", "ads", "--append")
+        cluster.run_checked_command("load-begin", "ads", "--idempotency-key", "night")
+        [load] = cluster.request("GET", "/v1/datasets/ads/loads")[1]["loads"]
+        connection.putrequest("PUT", f"/v1/datasets/ads/loads/{load['load_id']}/parts/0/attempts/1/slices/0")
+        connection.putheader("Content-Type", "text/csv")
+        connection.putheader("Content-Length", str(len(PREFIX) + MAX_WAIT_SECONDS + 1))
+        connection.endheaders(PREFIX)
+        time.sleep(2)
+        path = cluster.write_file("part.csv", PREFIX)
+        cluster.run_checked_command("load-add", "ads", "--load", "night", "--part", 0, path)
+        cluster.run_checked_command("load-commit", "ads", "--load", "night", "--parts", 1)
+        cluster.run_checked_command("erase", "ads", USER_ID, "--yes")
+        for _ in range(MAX_WAIT_SECONDS):
+            if select.select([connection.sock], [], [], 1)[0]:
+                break
+            connection.send(b"\n")
+        assert connection.getresponse().status == 429

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use userseq_api::{ReadReport, SLICE_CONTENT_TYPE, StagedSlice};
-use userseq_catalog::{Dataset, LoadId, PartAttempt};
+use userseq_catalog::{CatalogState, Dataset, LoadId, PartAttempt};
 use userseq_cluster::SliceAddress;
 use userseq_formats::{Body, BodyBudget, FramePosition, ReadOptions};
 use userseq_model::{
@@ -46,7 +46,11 @@ impl WriteService {
         let (key, id_scheme) = (load_dataset.identity.key.clone(), load_dataset.id_scheme.clone());
         self.check_reader_space(principal, name).await?;
         let format = (body.content_type != SLICE_CONTENT_TYPE).then(|| body.parse_format()).transpose()?;
-        let (bytes, _reservation) = self.slice_uploads.read_body(body).await?;
+        let (bytes, _reservation) = tokio::select! {
+            biased;
+            outcome = self.slice_uploads.read_body(body) => outcome?,
+            error = self.wait_for_load_end(LoadId(load_id)) => return Err(error),
+        };
         let Some(format) = format else {
             let event_count = self.node.add_load_slice(load_id, address, bytes).await?;
             let outcome = StagedSlice { event_count, decimal_separator: None };
@@ -133,6 +137,20 @@ impl WriteService {
             }
         }
         outcome.map_err(|failure| if is_refusal(&failure) { error } else { failure })
+    }
+
+    /// Completes when the staged slices of `load_id` become garbage, with the error for one that is still arriving. A purge
+    /// does not wait for the temporary file of that one.
+    async fn wait_for_load_end(&self, load_id: LoadId) -> Error {
+        let catalog = self.node.catalog();
+        // A slice of a committed load may be repeated.
+        let was_garbage = catalog.get_state().is_load_garbage(load_id);
+        let has_ended = |state: &CatalogState| {
+            !state.loads.contains_key(&load_id) || (!was_garbage && state.is_load_garbage(load_id))
+        };
+        catalog.wait_until(has_ended).await.get_load(load_id).err().unwrap_or_else(|| {
+            Error::new(ErrorCode::Overloaded, format!("load {load_id} was committed during this slice; send it again"))
+        })
     }
 }
 
