@@ -2,8 +2,10 @@
 
 Reproduced by a tester. Until the cluster counts the node as down, its row reads `up`, 0 events, 0 B.
 
-**Cause.** The table ignores `is_unresponsive`.
+**Cause.** The table ignored `is_unresponsive`.
 
-**Fix.** Open. `--format json` has the field.
+**Fix.** Its state reads `unresponsive`, and the events and disk of any node without a report read `-`. The JSON is unchanged.
+
+**Cost.** None.
 
 **Test.** `checks/regressions/operations/test_status_of_frozen_node.py`.

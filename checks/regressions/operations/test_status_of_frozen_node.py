@@ -6,10 +6,8 @@ import pytest
 
 from support.manual_cluster import ManualCluster
 
-OPEN_BUG = pytest.mark.xfail(raises=AssertionError, reason="the table of `status` ignores `is_unresponsive`")
 
-
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=OPEN_BUG), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_status_does_not_print_frozen_node_as_up_and_empty(has_trigger):
     """Steps: run `status` on the leader. With the trigger, another node has just been frozen."""
     with ManualCluster(3, thread_count=1) as cluster:

@@ -29,9 +29,13 @@ fn render_status(cluster: &ClusterStatus) -> String {
     table.add_number_columns(["partitions", "events", "disk"]);
     for node in &cluster.nodes {
         let name = format_displaced_name(cluster, node).unwrap_or_else(|| node.url.clone());
-        let texts = [name.as_str(), &node.zone, &node.state, if node.voter { "yes" } else { "no" }].map(escape_text);
-        let counts = [node.partition_count, node.event_count].map(format_count);
-        table.add_row(texts.into_iter().chain(counts).chain([ByteSize(node.disk_bytes).to_string()]));
+        let state = if node.is_unresponsive && node.state == "up" { "unresponsive" } else { &node.state };
+        let texts = [name.as_str(), &node.zone, state, if node.voter { "yes" } else { "no" }].map(escape_text);
+        let sizes = match node.is_unresponsive {
+            true => ["-"; 2].map(str::to_owned),
+            false => [format_count(node.event_count), ByteSize(node.disk_bytes).to_string()],
+        };
+        table.add_row(texts.into_iter().chain([format_count(node.partition_count)]).chain(sizes));
     }
     format!(
         "{table}\n{} partitions, {} under-replicated, {} unavailable\nsnapshot {}, watermark {} (lag {:.1} s)\ncluster id {}\n{}",
