@@ -139,3 +139,15 @@ def test_parts_with_null_directory_and_hive_marker_are_refused(cluster):
     assert "coupon=NULL" in error and not counts, (error, counts)
     assert load_parts("together", [paths[:2], paths[2:]])[1] == {"NULL": 1, None: 1, "SUMMER": 1}
     assert load_parts("unmarked", [paths[:1], paths[2:]])[1] == {None: 1, "SUMMER": 1}
+
+
+def test_load_add_names_a_remedy_for_an_unknown_column(cluster):
+    """`load-add` has no `--add-columns`, so its error also names `dataset put`, which lets the part be repeated."""
+    path = cluster.write_file("new_column.csv", "user_id,timestamp,event_type,campaign\nana,2026-11-01,click,spring\n")
+    cluster.run_checked_command("dataset", "put", "new_column")
+    cluster.run_checked_command("load-begin", "new_column", "--idempotency-key", "night")
+    arguments = ["load-add", "new_column", "--load", "night", "--part", 0, path]
+    assert "userseq dataset put" in cluster.run_command(*arguments).stderr
+    cluster.run_checked_command("dataset", "put", "new_column", "campaign=string")
+    cluster.run_checked_command(*arguments)
+    cluster.run_checked_command("load-commit", "new_column", "--load", "night", "--parts", 1)

@@ -182,7 +182,7 @@ impl Binding {
         let properties = &self.schema().properties;
         let known: Vec<_> = properties.iter().take(40).map(|property| &property.name).collect();
         let message = format!(
-            "unknown column; the dataset's properties are {known:?}; add it to the dataset with --add-columns, map or drop it with --rename, or make it an alias with `userseq dataset parsing`"
+            "unknown column; the dataset's properties are {known:?}; add it to the dataset with `userseq dataset put` or the --add-columns of load or ingest, map or drop it with --rename, or make it an alias with `userseq dataset parsing`"
         );
         Err(Problem::Column(message.into()))
     }
