@@ -116,7 +116,8 @@ pub async fn restore_backup(
             stored_reports = client.list_reports(dataset, true).await?;
             check_no_other_content(dataset, manifest, tables, &stored_reports)?;
             for table in tables {
-                if !is_table_restored(client, dataset, manifest, table, list).await? {
+                let is_saved = iter_restored_tables(manifest).any(|saved_table| saved_table == table);
+                if !is_saved || !is_table_restored(client, dataset, manifest, table, list).await? {
                     return Err(create_content_error(dataset, &table.name, "is not that of the backup"));
                 }
             }
@@ -222,7 +223,7 @@ async fn begin_table_load(
     }
 }
 
-/// Returns whether a restore of the backup has put `table` of `list`. Equal columns do not prove equal rows.
+/// Returns whether `list` has `table` of the backup from the commit of a restore. Equal columns do not prove equal rows.
 async fn is_table_restored(
     client: &Client,
     dataset: &str,
@@ -230,9 +231,6 @@ async fn is_table_restored(
     table: &TableSummary,
     list: &TableList,
 ) -> Result<bool> {
-    if iter_restored_tables(manifest).all(|saved_table| saved_table != table) {
-        return Ok(false);
-    }
     let load = begin_table_load(client, dataset, manifest, table, Some(list)).await?;
     match load.committed {
         Some(commit) => Ok(list.sequences.get(&table.name) == Some(&commit.sequence)),
@@ -240,7 +238,7 @@ async fn is_table_restored(
     }
 }
 
-/// Drops the audiences and user tables that a restore of the backup has put, and that have not changed since. Spares
+/// Drops the audiences and user tables that a restore of the backup has put, and that nobody has replaced. Spares
 /// those of a restore that has committed, since later erasures in `dataset` have covered them.
 async fn drop_restored_user_tables(client: &Client, dataset: &str, manifest: &Manifest, warn: fn(&str)) -> Result<()> {
     let list = match client.list_tables(dataset, None).await {
@@ -252,8 +250,10 @@ async fn drop_restored_user_tables(client: &Client, dataset: &str, manifest: &Ma
         Err(error) if error.code() != Some(ErrorCode::NotFound) => return Err(error.into()),
         _ => {}
     }
-    for table in list.tables.iter().filter(|table| table.key == USER_KEY) {
-        if is_table_restored(client, dataset, manifest, table, &list).await? {
+    for table in iter_restored_tables(manifest).filter(|table| table.key == USER_KEY) {
+        if list.sequences.contains_key(&table.name)
+            && is_table_restored(client, dataset, manifest, table, &list).await?
+        {
             client.drop_table(dataset, &table.name).await?;
             warn(&format!("dropped the restored table {:?}, since it may have erased users", table.name));
         }
