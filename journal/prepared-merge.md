@@ -21,6 +21,7 @@ A prepared load knows which rows it replaces, so the merge runs on its inputs wi
 - **It is published 2 s after the load is visible,** not when the load is applied. Publishing replaces a cached input by its hundreds of files, which the queries of earlier snapshots would have to read.
 - **It leaves room for the load.** A tester showed that the first stores' outputs could take the disk space that the others needed for the load itself (`test_load_that_fits_commits_after_queries`).
 - **The commit waits longer for slow replicas,** since preparing takes longer, and the scans of an unprepared replica move to peers that have not cached them.
+  The simulation's `a_commit_waits_for_a_slow_replica_as_long_as_the_others_have_needed` tests it.
 
 ## Result
 

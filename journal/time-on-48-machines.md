@@ -43,5 +43,6 @@ The last phases ran within an hour of a night, beside its base swaps, and their 
   more than the scan. The survivors' cores are then full at 3/s. With more memory per core this should be easier, which was not measured.
 - **A repair's copies take too much of a core.** Even a tenth of `--repair-rate` is 100 MB/s. A copy of 0.55 GB took 9 to 18 s, in which the tunnel and the network threads had up to 50% of a core at
   either end. The rate should be a share of the CPU, as for other background work. Queries kept failing for two minutes, with 4 to 24% idle.
+  Beside queries the rate is now limited for each scan thread, which `copies_beside_queries_are_limited_for_each_scan_thread` tests.
 - **Reports come late when they matter most.** The balancer learns of a scan when its query ends. One node kept 1.6 shares for 15 s, behind a queue of up to 11 s, and its reads from disk did not count
   against its speed. At saturation, shares then swung with a period of about 40 s. A late node should report its backlog itself.

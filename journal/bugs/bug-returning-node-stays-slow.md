@@ -8,4 +8,4 @@
 
 **Fix.** The balancer forgets the speed of a node that had no share. A sample weighs at least as much as the median node's. In the repeated phase, none of 354 queries failed at 6/s; that build had two further changes.
 
-**Test.** `a_node_with_a_small_share_regains_its_speed_as_fast_as_any`. No test covers the forgotten speed.
+**Test.** `a_node_with_a_small_share_regains_its_speed_as_fast_as_any`. `a_bypassed_node_regains_its_share_when_it_returns_from_being_down` covers the forgotten speed.

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures::future::{join, join_all};
-use tokio::time::timeout;
-use userseq_catalog::{LoadId, LoadStatus};
+use tokio::time::{Instant, sleep, timeout};
+use userseq_catalog::{CatalogState, LoadId, LoadStatus};
 use userseq_model::{ErrorCode, Sequence};
 use userseq_simulation::{Crash, Fault, Interference, inject_fault};
 
@@ -141,6 +141,53 @@ fn a_replica_that_missed_the_staging_outlives_one_that_has_it() {
         inject_fault(cluster, &[wiped], &Fault::EmptyDisk, async {}).await;
         Ok(())
     });
+}
+
+#[test]
+fn a_commit_waits_for_a_slow_replica_as_long_as_the_others_have_needed() {
+    const READ_SERVICE: &str = "slices.read_staged_rows";
+    // Each commit must end within the client's timeout of 20 s, since a repeated request measures anew.
+    for (preparation_seconds, expected_wait_seconds) in [(0.0, 0.5), (3.0, 3.0), (9.0, 5.0)] {
+        check_script(async |simulation| {
+            simulation.cluster.configure(|config| {
+                config.settings.straggler_timeout = Duration::from_millis(500);
+                config.settings.retry_interval = Duration::from_millis(50);
+                config.catalog.load_timeout = Duration::from_secs(300);
+            });
+            let (client, cluster) = (simulation.start(3).await?, &simulation.cluster);
+            let [_, delayed, straggler] = order_by_leadership(cluster)?;
+            // Two replicas lack the staged rows, and cannot prepare the load while their reads of those are held.
+            cluster.network.interfere(READ_SERVICE, Interference::HoldRequests);
+            cluster.network.interfere_with_machine(straggler, READ_SERVICE, Interference::HoldRequests);
+            let plan = client.plan_load(20);
+            let load_id = LoadId(inject_fault(cluster, &[straggler], &POWER_LOSS, client.stage_load(&plan)).await?);
+            // The cluster does not converge without those rows, so each restart gets a fixed time.
+            sleep_seconds(30).await;
+            inject_fault(cluster, &[delayed], &Fault::EmptyDisk, async {}).await;
+            sleep_seconds(30).await;
+
+            let measure_wait = async {
+                let has_status = |state: &CatalogState, is_expected: fn(LoadStatus) -> bool| {
+                    state.get_load(load_id).is_ok_and(|load| is_expected(load.status))
+                };
+                wait_for_state(cluster, "the seal", |state| has_status(state, |it| it != LoadStatus::Open)).await?;
+                sleep(Duration::from_secs_f64(preparation_seconds)).await;
+                cluster.network.end_interference(READ_SERVICE);
+                let start_time = Instant::now();
+                let is_committed = |status| matches!(status, LoadStatus::Committed(_));
+                wait_for_state(cluster, "the commit", |state| has_status(state, is_committed)).await?;
+                anyhow::Ok(start_time.elapsed().as_secs_f64())
+            };
+            let wait_seconds = join(client.commit_load(&plan), measure_wait).await.1?;
+            cluster.network.heal();
+            ensure!(
+                (expected_wait_seconds..expected_wait_seconds + 2.0).contains(&wait_seconds),
+                "after a preparation of {preparation_seconds} s the commit waited {wait_seconds} s, expected \
+                 {expected_wait_seconds} s"
+            );
+            Ok(())
+        });
+    }
 }
 
 #[test]
