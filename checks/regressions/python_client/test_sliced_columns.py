@@ -1,0 +1,35 @@
+"""A column keeps its values if its table is a slice, or if another column has more chunks."""
+
+import pyarrow as pa
+import pyarrow.compute as pc
+import pytest
+import userseq
+
+XFAIL = pytest.mark.xfail(raises=pytest.fail.Exception, reason="Table.cast loses the offset of such a column")
+USER_IDS = ["ana", "ben", "cho", "dan"]
+CAMPAIGNS = ["spring", "spring", "summer", "summer"]
+
+
+def create_table(column, is_chunked):
+    user_ids = pa.chunked_array([USER_IDS[:2], USER_IDS[2:]] if is_chunked else [USER_IDS])
+    return pa.table({"user_id": user_ids, "timestamp": ["2026-11-01"] * 4, "event_type": ["click"] * 4, "ad": column})
+
+
+@pytest.mark.parametrize("layout", [pytest.param("chunked", marks=XFAIL), pytest.param("sliced", marks=XFAIL), "whole"])
+def test_run_end_encoded_column_keeps_values(cluster, layout):
+    table = create_table(pc.run_end_encode(pa.array(CAMPAIGNS)), is_chunked=layout == "chunked")
+    with userseq.Client(cluster.urls) as client:
+        client.load("ads", table.slice(2) if layout == "sliced" else table)
+        campaign = client.sql("SELECT ad FROM ads WHERE user_id = 'dan'")[0][0].as_py()
+    if campaign != "summer":
+        pytest.fail(f"campaign of dan: expected 'summer', actual {campaign!r}")
+
+
+@pytest.mark.parametrize("is_chunked", [pytest.param(True, marks=XFAIL), False])
+def test_struct_with_null_member_loads(cluster, is_chunked):
+    table = create_table(pa.array([{"campaign": name, "coupon": None} for name in CAMPAIGNS]), is_chunked)
+    with userseq.Client(cluster.urls) as client:
+        try:
+            assert client.load("ads", table).event_count == 4
+        except pa.ArrowInvalid as error:
+            pytest.fail(f"expected a commit, actual {error}")
