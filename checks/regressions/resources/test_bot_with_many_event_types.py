@@ -22,7 +22,6 @@ PATHS = {
     "events": {"where": [{"property": "channel", "op": "eq", "value": 1}]},
     "label": "channel",
 }
-SLOW_PATHS = pytest.mark.xfail(raises=pytest.fail.Exception, reason="Skipping repeats costs more with each event type")
 
 
 def write_bot_events(path, type_count):
@@ -45,7 +44,7 @@ def write_bot_events(path, type_count):
     [
         (ATTRIBUTION, 1000),
         (ATTRIBUTION, 100),
-        pytest.param(PATHS, 1000, marks=SLOW_PATHS),
+        (PATHS, 1000),
         (PATHS, 100),
     ],
 )

@@ -187,3 +187,34 @@ fn repeated_searches_of_large_blocks_match_the_reference() -> Result<()> {
     operations.extend([0, 0, 0, 0, 1, 1].map(|kind| traffic.draw_query(random, kind)));
     check_operations(1, 20_000, operations)
 }
+
+/// A null row stores some number, which may be the label that the path repeats.
+#[test]
+fn paths_with_long_runs_of_a_number_label_match_the_reference() -> Result<()> {
+    for seed in list_seeds(4) {
+        let random = &mut create_random(seed);
+        let resolution = pick(random, &[1, 60 * MICROS_PER_SECOND]);
+        let traffic = Traffic { start_time: 0, user_count: 12, resolution, has_cents: false };
+        let mut operations = Vec::new();
+        for (kind, ids) in [(CommitKind::Bulk, 0..4200), (CommitKind::Live, 4200..4800)] {
+            let mut events = traffic.generate_events(random, ids, 0..DAY_COUNT);
+            for event in &mut events {
+                event.properties.remove("revenue");
+                let revenue =
+                    Value::Integer(event.timestamp / (5 * MICROS_PER_DAY) + i64::from(random.random_bool(0.005)));
+                event.properties.extend(random.random_bool(0.99).then(|| ("revenue".to_owned(), revenue)));
+            }
+            operations.push(Operation::Commit(kind, events));
+            operations.extend((0..8).map(|_| {
+                let query = json!({
+                    "type": "paths", "anchor": draw_matcher(random, &["click", "purchase"]), "label": "revenue",
+                    "events": draw_matcher(random, &EVENT_TYPES), "depth": 9, "limit": 10_000, "window": "30d",
+                    "direction": pick(random, &["forward", "backward"]),
+                });
+                Operation::Query(query, 0)
+            }));
+        }
+        check_operations(seed, 60, operations)?;
+    }
+    Ok(())
+}

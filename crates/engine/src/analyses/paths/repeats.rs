@@ -1,4 +1,4 @@
-//! Passes a long run of events that repeat a text label, 64 rows at a time. A label such as the device or the country
+//! Passes a long run of events that repeat a label, 64 rows at a time. A label such as the device or the country
 //! may never change, so its path ends only with the user's events.
 
 use userseq_model::Timestamp;
@@ -36,7 +36,8 @@ fn find_change<const IS_FORWARD: bool>(event: &EventRef, cursor: &Cursor, end_ti
     while !rows.is_empty() {
         let len = rows.len().min(MASK_ROWS);
         let word_rows = if IS_FORWARD { rows.start..rows.start + len } else { rows.end - len..rows.end };
-        let repeats = source.get_operand().match_value(word_rows.clone(), event.source.get_operand(), event.row);
+        let repeats =
+            source.get_operand().match_non_null_value(word_rows.clone(), event.source.get_operand(), event.row);
         let mut changes = !repeats & u64::MAX >> (MASK_ROWS - len);
         if changes != 0 && !piece.is_unfiltered() {
             changes &= source.test.match_word(word_rows.clone());

@@ -85,7 +85,7 @@ impl PathScanner {
     /// An idle gap depends on every repeat.
     #[inline(always)]
     fn get_repeat_budget(&self) -> u32 {
-        if self.idle_gap.is_none() && self.number_labels.is_none() { MAX_VISITED_REPEATS } else { u32::MAX }
+        if self.idle_gap.is_none() { MAX_VISITED_REPEATS } else { u32::MAX }
     }
 
     #[inline(always)]

@@ -86,6 +86,18 @@ impl FieldColumn<'_> {
         RowTest::Numbers { values: *column, ranges: &[value..=value] }.match_word(rows)
     }
 
+    /// Like [`Self::match_value`], but no null has its bit set.
+    #[inline]
+    pub fn match_non_null_value(&self, rows: Range<usize>, other: &Self, other_row: usize) -> u64 {
+        let matches = self.match_value(rows.clone(), other, other_row);
+        match self {
+            Self::Numbers { validity, .. } if matches != 0 => {
+                matches & !RowTest::Numbers { values: *validity, ranges: &[0..=0] }.match_word(rows)
+            }
+            _ => matches,
+        }
+    }
+
     /// Returns the text id of `row`.
     #[inline(always)]
     pub fn get_id(&self, row: usize) -> u32 {
