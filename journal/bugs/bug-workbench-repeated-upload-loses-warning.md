@@ -2,8 +2,10 @@
 
 Found by a tester. A put of a table with `tbd` among numbers had a `warning`. Its repeat with the same `Idempotency-Key`, as the dialog sends after a lost reply, had none.
 
-**Cause.** `put_table` returns the stored receipt before it parses the file, and a receipt has no warning.
+**Cause.** `put_table` returned the stored receipt before it parsed the file, and a receipt has no warning.
 
-**Fix.** Open.
+**Fix.** A repeat is parsed too, only for its warning. If that fails, it still gets its receipt.
+
+**Cost.** A repeat takes a parser slot. Its warning follows the dataset's settings at that time.
 
 **Test.** `crates/workbench/tests/test_uploads.py`.

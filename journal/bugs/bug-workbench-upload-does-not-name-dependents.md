@@ -2,8 +2,10 @@
 
 Reproduced by a tester. A file without the column `plan` replaced the table `plans`, and the dialog did not name the report that uses it.
 
-**Cause.** Only Drop calls `describeDependents` for a table.
+**Cause.** Only Drop called `describeDependents` for a table.
 
-**Fix.** Open.
+**Fix.** Replace asks first if anything uses the table.
+
+**Cost.** Four more requests, and a question also when the columns stay the same.
 
 **Test.** `crates/workbench/tests/test_dependents.py`.

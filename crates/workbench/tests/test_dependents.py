@@ -118,7 +118,6 @@ def test_a_view_is_named_however_it_spells_its_source(workbench: Workbench, data
     assert list_names(workbench.read_confirmation("Drop vip")) >= {f"spelled_{name}" for name in relations}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the dialog of an upload does not list dependents")
 def test_replacing_a_table_names_its_dependents(workbench: Workbench, dataset: str, tmp_path: Path) -> None:
     page, path, messages = workbench.page, tmp_path / "plans.csv", []
     query = {"type": "count", "breakdown": ["plans.plan"]}

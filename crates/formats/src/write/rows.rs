@@ -83,13 +83,12 @@ impl<W: Write + Send> RowWriter<W> {
         }
     }
 
-    /// Appends the stored rows of a table. With `has_key`, its key is the first column.
-    pub fn write_table_rows(&mut self, batch: &EventBatch, has_key: bool) -> Result<()> {
-        let names = self.columns.iter().skip(has_key.into()).map(|column| &column.name);
-        let columns = Vec::from_iter(names.map(|name| batch.find_property(name)));
+    /// Appends the stored rows of a table, whose key is the first column.
+    pub fn write_table_rows(&mut self, batch: &EventBatch) -> Result<()> {
+        let columns = Vec::from_iter(self.columns[1..].iter().map(|column| batch.find_property(&column.name)));
         let read_row = |row| {
             let values = columns.iter().map(|column| column.map_or(Value::Null, |column| column.get(row)));
-            has_key.then(|| Value::String(batch.user_ids.get(row).to_string())).into_iter().chain(values).collect()
+            std::iter::once(Value::String(batch.user_ids.get(row).to_string())).chain(values).collect()
         };
         self.write(&Vec::from_iter((0..batch.len()).map(read_row)))
     }

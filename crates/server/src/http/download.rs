@@ -58,17 +58,14 @@ impl Write for PendingOutput {
 pub(super) enum FileWriter {
     /// The writer has the current names of the schema.
     Events(EventWriter<PendingOutput>, Schema),
-    Table {
-        writer: RowWriter<PendingOutput>,
-        has_key: bool,
-    },
+    Table(RowWriter<PendingOutput>),
 }
 
 impl FileWriter {
     fn limit_row_group_bytes(&mut self, byte_count: usize) {
         match self {
             Self::Events(writer, _) => writer.limit_row_group_bytes(byte_count),
-            Self::Table { writer, .. } => writer.limit_row_group_bytes(byte_count),
+            Self::Table(writer) => writer.limit_row_group_bytes(byte_count),
         }
     }
 
@@ -77,7 +74,7 @@ impl FileWriter {
         let Some(mut batch) = batch else {
             return match self {
                 Self::Events(writer, _) => writer.finish().map(|_| None),
-                Self::Table { writer, .. } => writer.finish().map(|_| None),
+                Self::Table(writer) => writer.finish().map(|_| None),
             };
         };
         match &mut self {
@@ -85,7 +82,7 @@ impl FileWriter {
                 batch.properties.iter_mut().for_each(|(name, _)| *name = schema.get_current_name(name).to_owned());
                 writer.write(&batch)?;
             }
-            Self::Table { writer, has_key } => writer.write_table_rows(&batch, *has_key)?,
+            Self::Table(writer) => writer.write_table_rows(&batch)?,
         }
         Ok(Some(self))
     }

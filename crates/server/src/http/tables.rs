@@ -6,9 +6,7 @@ use axum::response::Response;
 use serde::Deserialize;
 use userseq_api::{DeletionCommit, TableCommit, TableList, TableSelection};
 use userseq_formats::RowWriter;
-use userseq_model::{
-    DateOrder, DecimalSeparator, Error, ParseOptions, Property, PropertyType, Query, Sequence, is_standalone_metadata,
-};
+use userseq_model::{DateOrder, DecimalSeparator, Error, ParseOptions, Property, PropertyType, Query, Sequence};
 use userseq_service::{ExportPart, TableRequest};
 use utoipa::IntoParams;
 
@@ -61,10 +59,6 @@ pub(super) struct RowsParameters {
     part: Option<u32>,
     /// See `part`.
     part_count: Option<u32>,
-    /// Omits the row numbers and the markers of dates of a standalone table. A table of one column keeps the former,
-    /// without which its CSV would not read back.
-    #[serde(default)]
-    omit_metadata: bool,
 }
 
 /// Returns the tables and audiences of a dataset, with the number of their rows.
@@ -126,20 +120,16 @@ pub(super) async fn export_table(
     State(api): ApiState,
     access: DatasetAccess,
     Path(TablePath { table }): Path<TablePath>,
-    QueryString(RowsParameters { snapshot, format, part, part_count, omit_metadata }): QueryString<RowsParameters>,
+    QueryString(RowsParameters { snapshot, format, part, part_count }): QueryString<RowsParameters>,
 ) -> ApiResult<Response> {
     let format = parse_file_format(format.as_deref())?;
     let part = ExportPart { snapshot: snapshot.map(Sequence), index: part, count: part_count };
     let table = access.resolve_name(&api, table);
     let (export, table) = api.queries.export_table(&access.principal, &access.name, &table, part).await?;
     let key_column = Property { name: table.key.clone(), property_type: PropertyType::String };
-    let omits_metadata = omit_metadata && table.is_standalone();
-    let mut columns = table.columns.clone();
-    columns.retain(|column| !(omits_metadata && is_standalone_metadata(&column.name)));
-    let (has_key, output) = (!omits_metadata || columns.len() < 2, PendingOutput::default());
-    let columns = Vec::from_iter(has_key.then_some(key_column).into_iter().chain(columns));
+    let (columns, output) = ([vec![key_column], table.columns.clone()].concat(), PendingOutput::default());
     let writer = RowWriter::for_table(output.clone(), format, columns).map_err(Error::from)?;
-    Ok(stream_export(&api, export, format, FileWriter::Table { writer, has_key }, output))
+    Ok(stream_export(&api, export, format, FileWriter::Table(writer), output))
 }
 
 /// Removes a table or an audience, in one commit. Another owner's needs the role `write`.

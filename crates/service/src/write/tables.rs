@@ -143,9 +143,7 @@ impl WriteService {
         let content = (bytes.clone(), is_create_only);
         let request_key = self.environment.run_blocking(move || request_key.bind(&content)).await;
         let owner = self.node.resolve_request_target(dataset, request_key).await?;
-        if let Some(receipt) = self.node.find_request_receipt(request_key) {
-            return Ok(convert_receipt(receipt).into());
-        }
+        let receipt = self.node.find_request_receipt(request_key);
         let options = ReadOptions { parsing, ..ReadOptions::default() }.adapt_to_table(&key, &owner.schema);
         let is_standalone = key.is_empty();
         let parse = move |budget: &BodyBudget| -> Result<_> {
@@ -156,12 +154,17 @@ impl WriteService {
             Ok((schema, body))
         };
         let key = if is_standalone { ROW_KEY.to_owned() } else { key };
-        let (schema, body) = self.environment.run_blocking(self.reserve_parser(parse).await).await?;
+        let parsed = self.environment.run_blocking(self.reserve_parser(parse).await).await;
+        let warning = parsed.as_ref().ok().map(|(_, body)| body.notes.join("\n")).filter(|text| !text.is_empty());
+        // A repeat is parsed only for its warning. The dataset's settings may no longer admit its file.
+        if let Some(receipt) = receipt {
+            return Ok(TableCommit { warning, ..convert_receipt(receipt).into() });
+        }
+        let (schema, body) = parsed?;
         self.check_reader_space(principal, dataset).await?;
         let claim = self.create_claim(principal, owner.id, &name, owner_name)?;
         let table = userseq_cluster::TableDefinition { name, key, columns: schema.properties, claim };
         let options = create_commit_options(request_key, is_create_only);
-        let warning = (!body.notes.is_empty()).then(|| body.notes.join("\n"));
         let receipt = self.node.put_table(dataset, table, body.batches, options).await?;
         Ok(TableCommit { warning, ..convert_receipt(receipt).into() })
     }

@@ -3,6 +3,7 @@
 import { createNameInput, openPrompt } from "../controls/prompt.js";
 import { createSelect } from "../controls/widgets.js";
 import { TRANSFER_TIMEOUT_SECONDS, callApi, formatItemPath } from "../lib/api.js";
+import { describeDependents } from "../lib/dependents.js";
 import { html } from "../lib/dom.js";
 import { USER_KEY } from "../lib/properties.js";
 
@@ -54,6 +55,13 @@ async function checkUnchanged(file) {
   if (!isUnchanged) throw new Error(`${file.name} has changed or moved since it was chosen. Choose the file again.`);
 }
 
+/** Asks before the table `name` is replaced, if anything depends on it. */
+async function confirmReplacement(dataset, name, signal) {
+  const effect = `Replacing “${name}” changes, or breaks if the file lacks a column,`;
+  const message = await describeDependents(dataset, { kind: "table", name }, effect, signal);
+  if (message && !confirm(message)) throw new Error("Choose another name.");
+}
+
 /** `onUpload` receives the warnings about the file. */
 export function openUploadDialog(dataset, tables, onUpload) {
   const [nameInput, fileInput] = [
@@ -78,6 +86,7 @@ export function openUploadDialog(dataset, tables, onUpload) {
     knownNames: tables.map(({ name }) => name),
     submit: async ({ name, ...options }) => {
       const [file] = fileInput.files;
+      if (!options.isCreateOnly) await confirmReplacement(dataset, name, options.signal);
       await checkUnchanged(file);
       const path = `${formatItemPath(dataset, "tables", name)}?${new URLSearchParams({ key, ...settings })}`;
       const { warning } = await callApi(path, { ...options, ...UPLOAD_OPTIONS, body: file }).catch((error) => {

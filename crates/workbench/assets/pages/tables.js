@@ -30,7 +30,7 @@ export function createTablesPage({ dataset, signal }) {
 
   function createButtons({ name }) {
     const path = formatItemPath(dataset, "tables", name);
-    const downloadTable = () => downloadFile(`${name}.csv`, `${path}/export?format=csv&omit_metadata=true`, signal);
+    const downloadTable = () => downloadFile(`${name}.csv`, `${path}/export?format=csv`, signal);
     const dropTable = async () =>
       confirmAction(
         `Drop “${name}”?`,
