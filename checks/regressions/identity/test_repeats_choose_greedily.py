@@ -29,3 +29,20 @@ def test_ties_with_other_kinds_of_ids_repeat_file(cluster, has_trigger):
     send_batch(cluster, f"{CLICK},e1,,{'' if has_trigger else 5}\n{CLICK},,a2,\n")
     if (event_count := count_events(cluster)) != 3:
         pytest.fail(f"expected 3 events, actual {event_count}")
+
+
+@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=OPEN_BUG), False])
+def test_ties_with_and_without_event_id_repeat_file(cluster, has_trigger):
+    """Steps, with nothing declared: load two tied clicks, of which the first has an `event_id` and an `auction_id`. A running feed
+    sends the first without those, and the second with them.
+
+    Trigger: both clicks have the same `bid`.
+    """
+    cluster.run_checked_command("dataset", "put", "ads", "auction_id=string", "bid=integer")
+    send_batch(cluster, "ben,2026-11-01T10:00:00Z,view,e0,,\n")
+    second_bid = 5 if has_trigger else 6
+    path = cluster.write_file("night.csv", f"{HEADER}{CLICK},e1,a1,5\n{CLICK},,,{second_bid}\n")
+    cluster.run_checked_command("load", "ads", path)
+    send_batch(cluster, f"{CLICK},,,5\n{CLICK},e2,a2,{second_bid}\n")
+    if (event_count := count_events(cluster)) != 3:
+        pytest.fail(f"expected 3 events, actual {event_count}")
