@@ -5,6 +5,7 @@ from datetime import UTC, datetime
 from decimal import Decimal
 from zoneinfo import ZoneInfo
 
+import pyarrow as pa
 import pytest
 import userseq
 
@@ -53,3 +54,13 @@ def test_equal_datetimes_select_equal_rows(client, zone):
     event_count = client.sql("SELECT count(*) FROM ads WHERE timestamp AT TIME ZONE 'UTC' >= $1", [start])[0][0].as_py()
     if event_count != 1:
         pytest.fail(f"events since {start}: expected 1, actual {event_count}")
+
+
+@pytest.mark.parametrize("cast", [mark_open_bug("", "a datetime is sent as untyped text"), "::timestamptz"])
+def test_datetime_matches_time_in_property(client, cast):
+    """The trigger is the absence of a cast, which psycopg does not need. The two texts end in `Z` and `+00:00`."""
+    time = datetime(2026, 3, 1, 10, tzinfo=UTC)
+    client.load("crm", pa.table({"user_id": [1], "timestamp": [time], "event_type": ["signup"], "paid_at": [time]}))
+    event_count = client.sql(f"SELECT count(*) FROM crm WHERE paid_at{cast} = $1", [time])[0][0].as_py()
+    if event_count != 1:
+        pytest.fail(f"events with paid_at = {time}: expected 1, actual {event_count}")
