@@ -1,5 +1,6 @@
 """A value of standard input depends on the type that its property has when the row arrives."""
 
+import json
 import subprocess
 
 import pytest
@@ -7,28 +8,39 @@ import pytest
 from support.harness import wait_until
 
 XFAIL = pytest.mark.xfail(raises=pytest.fail.Exception, reason="ingest reads the schema once")
-HEADER = "user_id,timestamp,event_type,event_id,version\n"
+FIRST_ROWS = "user_id,timestamp,event_type,version\nana,2026-11-03,view,\n"
 
 
-def list_versions(cluster, user_id):
-    sql = f"SELECT version FROM ads WHERE user_id = '{user_id}'"
-    return [version for [version] in cluster.request("POST", "/v1/sql", {"sql": sql})[1]["rows"]]
+def list_versions(cluster, user_id, min_snapshot=0):
+    body = {
+        "sql": f"SELECT version FROM ads WHERE user_id = '{user_id}'",
+        "variables": {"min_snapshot": str(min_snapshot)},
+    }
+    return [version for [version] in cluster.request("POST", "/v1/sql", body)[1]["rows"]]
 
 
 @pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=XFAIL), False])
-def test_running_ingest_keeps_text_of_widened_property(cluster, has_trigger):
-    """The trigger is that `version` becomes a `string` after the start of `ingest`. It may stop instead of storing 1.1."""
-    cluster.run_checked_command("load", "ads", cluster.write_file("first.csv", f"{HEADER}ana,2026-11-01,view,1,\n"))
-    path = cluster.write_file("nightly.csv", f"{HEADER}ben,2026-11-02,view,2,1.9.2\n")
+@pytest.mark.parametrize("version", ["1.10", "12"])
+def test_running_ingest_follows_widened_property(cluster, version, has_trigger):
+    """The trigger is a load that makes `version` a `string` after the start of `ingest`, and not before it.
+
+    The stream may stop at its next row. Sending it again must then leave one event with the text of its cell.
+    """
+    cluster.run_checked_command("dataset", "put", "ads", "version=unknown", "--append")
+    path = cluster.write_file("nightly.csv", "user_id,timestamp,event_type,version\nben,2026-11-02,view,1.9.2\n")
     if not has_trigger:
         cluster.run_checked_command("load", "ads", path)
-    command = [cluster.binary_path, "ingest", "ads", "--url", cluster.urls[0]]
+    command, last_row = (
+        [cluster.binary_path, "ingest", "ads", "--url", cluster.urls[0]],
+        f"cho,2026-11-03,view,{version}\n",
+    )
     with subprocess.Popen(command, stdin=subprocess.PIPE, text=True) as process:
-        process.stdin.write(f"{HEADER}cho,2026-11-03,view,3,\n")
+        process.stdin.write(FIRST_ROWS)
         process.stdin.flush()
-        wait_until(lambda: list_versions(cluster, "cho"), 30, "the first row")
+        wait_until(lambda: list_versions(cluster, "ana"), 30, "the first row")
         if has_trigger:
             cluster.run_checked_command("load", "ads", path)
-        process.communicate("dan,2026-11-03,view,4,1.10\n", timeout=60)
-    if (versions := list_versions(cluster, "dan")) != (["1.10"] if process.returncode == 0 else []):
-        pytest.fail(f"version of dan: expected '1.10', actual {versions}; exit code {process.returncode}")
+        process.communicate(last_row, timeout=60)
+    commit = json.loads(cluster.run_checked_command("ingest", "ads", input=FIRST_ROWS + last_row).stdout)
+    if (versions := list_versions(cluster, "cho", commit["sequence"])) != [version]:
+        pytest.fail(f"versions of the events of cho: expected {[version]}, actual {versions}")
