@@ -29,6 +29,7 @@ PROPERTIES = ["serial=integer", "auction_id=integer", "page=string", "bid=intege
 # The days are more than 48 hours apart.
 DAYS = ["2026-03-01", "2026-03-08", "2026-03-15"]
 FILE_CLIENTS, LIVE_CLIENTS = ["load", "ingest_file", "frame"], ["batch", "stdin", "kafka"]
+REPLACING_CLIENTS = ["load", "frame"]
 ID_COLUMNS = [(), ("event_id",), ("auction_id",), ("event_id", "auction_id")]
 OPERATION_WEIGHTS = {
     "write_new_input": 10,
@@ -68,20 +69,30 @@ class Oracle:
 
     def __init__(self):
         self.has_key = self.is_append = False
-        # For each event, the inputs that may each have stored a copy, with the ids that it had in them.
+        # For each event, the inputs that may each have stored a copy, with the ids that the copy has.
         self.copies = defaultdict(dict)
         self.required_events, self.min_tie_counts = set(), Counter()
 
+    def has_common_id(self, id_names, other_names):
+        return any(name in other_names and (self.has_key or name == "event_id") for name in id_names)
+
     def may_add_copy(self, event, source, id_names):
         copies = self.copies[event]
-        comparable_names = set(id_names) - (set() if self.has_key else {"auction_id"})
-        if source in copies or any(comparable_names & set(names) for names in copies.values()):
+        if source in copies or any(self.has_common_id(id_names, names) for names in copies.values()):
             return False
         is_rebatched = source.client in LIVE_CLIENTS and any(other.client in LIVE_CLIENTS for other in copies)
         return not copies or self.is_append or is_rebatched
 
-    def add_rows(self, source, rows):
+    def replace_copies(self, event, id_names):
+        """Give the copies that a loaded row replaces its `auction_id`, also a null one. They keep an `event_id` that it lacks."""
+        for source, names in self.copies[event].items():
+            if self.has_common_id(id_names, names):
+                self.copies[event][source] = set(id_names) | set(names) & {"event_id"}
+
+    def add_rows(self, source, rows, client=None):
         for event, id_names in rows:
+            if (client or source.client) in REPLACING_CLIENTS:
+                self.replace_copies(event, id_names)
             if self.may_add_copy(event, source, id_names):
                 self.copies[event][source] = id_names
             self.required_events.add(event)
@@ -99,7 +110,8 @@ class Oracle:
     def merge(self, other):
         """Permit the outcomes of `other` too, which has applied the same writes in another order."""
         for event, copies in other.copies.items():
-            self.copies[event] |= copies
+            for source, names in copies.items():
+                self.copies[event][source] = set(names) & set(self.copies[event].get(source, names))
 
     def check_rows(self, stored_rows, stores_serials):
         stored_counts = Counter((position, serial if stores_serials else None) for position, serial in stored_rows)
@@ -108,8 +120,8 @@ class Oracle:
             subject = event.position, event.serial if stores_serials else None
             min_counts[subject] = 1 if stores_serials else self.min_tie_counts[event.position]
             max_counts[subject] += len(self.copies[event])
-        assert not min_counts - stored_counts, "lost events"
-        assert not stored_counts - max_counts, "doubled events"
+        assert not min_counts - stored_counts, f"lost events: {min_counts - stored_counts}"
+        assert not stored_counts - max_counts, f"doubled events: {stored_counts - max_counts}"
 
 
 class Run:
@@ -214,7 +226,7 @@ class Run:
     def write_input(self, source, client=None):
         previous_rows = self.list_stored_rows()
         if self.send_input(source, client):
-            self.oracle.add_rows(source, source.rows)
+            self.oracle.add_rows(source, source.rows, client)
         else:
             assert self.list_stored_rows() == previous_rows, "a refused write has changed the events"
             assert any(position[1].startswith(source.day) for position, _ in previous_rows), "an empty day was refused"
@@ -345,7 +357,7 @@ def format_r_value(item):
     [
         *(pytest.param(seed, None, marks=pytest.mark.extended) for seed in range(4)),
         *(pytest.param(seed, None, marks=pytest.mark.slow) for seed in range(4, 100)),
-        *(pytest.param(seed, "0.5.0", marks=pytest.mark.releases) for seed in range(100, 110)),
+        *(pytest.param(seed, "0.5.0", marks=pytest.mark.releases) for seed in [*range(100, 110), 126, 141]),
     ],
 )
 def test_each_true_event_is_stored_once(seed, release):
