@@ -1,4 +1,4 @@
-//! An operator that passes its input on unchanged.
+//! An operator that passes the rows of its input on unchanged.
 
 use std::fmt;
 use std::sync::Arc;
@@ -17,6 +17,11 @@ pub(crate) trait Relay: fmt::Debug + Send + Sync {
     /// Runs for each batch. An error ends the plan.
     fn observe_batch(&self, _: &RecordBatch) -> Result<()> {
         Ok(())
+    }
+
+    /// Returns the rows of `batch`, which has been observed, in the layout for the next operator.
+    fn adjust_batch(&self, batch: RecordBatch) -> Result<RecordBatch> {
+        Ok(batch)
     }
 
     fn adjust_properties(&self, _: &mut PlanProperties) {}
@@ -69,10 +74,9 @@ impl ExecutionPlan for RelayExec {
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
         let relay = self.relay.clone();
-        let batches = self
-            .input
-            .execute(partition, context)?
-            .map(move |batch| batch.and_then(|batch| relay.observe_batch(&batch).map(|()| batch)));
+        let batches = self.input.execute(partition, context)?.map(move |batch| {
+            batch.and_then(|batch| relay.observe_batch(&batch).and_then(|()| relay.adjust_batch(batch)))
+        });
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
     }
 }

@@ -11,4 +11,5 @@ mod joins;
 pub(crate) mod ledger;
 pub(crate) mod operators;
 mod patterns;
+mod view_buffers;
 mod window_aggregates;

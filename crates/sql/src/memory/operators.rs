@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use super::extent::{Extent, has_variable_size};
 use super::joins::make_cancellable;
 use super::ledger::update_ledger;
+use super::view_buffers::remove_redundant_buffers;
 use crate::error::Result;
 use crate::execution::budget::{Budget, Charge};
 use crate::execution::relay::{Relay, RelayExec};
@@ -190,6 +191,13 @@ impl Relay for Port {
                 update_ledger(|ledger| ledger.window_results.resize(0))
             }
             (None, _) => Ok(()),
+        }
+    }
+
+    fn adjust_batch(&self, batch: RecordBatch) -> Result<RecordBatch> {
+        match (self.input_index, &self.meter.operation) {
+            (Some(_), Operation::Window(_)) => remove_redundant_buffers(batch),
+            _ => Ok(batch),
         }
     }
 }
