@@ -6,7 +6,7 @@
 use std::ops::ControlFlow;
 use std::sync::LazyLock;
 
-use datafusion::sql::sqlparser::ast::{Expr, Statement, visit_expressions, visit_expressions_mut};
+use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, Statement, visit_expressions, visit_expressions_mut};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Token;
@@ -14,6 +14,13 @@ use datafusion_pg_catalog::pg_catalog::PG_CATALOG_TABLES;
 use datafusion_pg_catalog::sql::PostgresCompatibilityParser;
 
 use crate::plan::system_catalog::SYSTEM_SCHEMA_NAME;
+
+/// Whether the relation `c` in the schema `n` is the one that `parts` names without a schema. That of the current schema
+/// hides the others.
+const UNQUALIFIED_NAME_CONDITION: &str = "array_length(parts, 1) = 1 AND c.relname = parts[1]
+    AND (n.nspname = current_schema() OR n.nspname <> 'information_schema' AND NOT EXISTS (
+        SELECT 1 FROM pg_catalog.pg_class other JOIN pg_catalog.pg_namespace other_schema ON other.relnamespace = other_schema.oid
+        WHERE other_schema.nspname = current_schema() AND other.relname = c.relname))";
 
 static PARSER: LazyLock<PostgresCompatibilityParser> = LazyLock::new(PostgresCompatibilityParser::new);
 
@@ -42,6 +49,14 @@ fn find_replacement(expression: &Expr) -> Option<String> {
         Expr::Case { .. } if has_subquery(expression) => Some("NULL::text".to_owned()),
         Expr::CompoundIdentifier(names) if names.last()?.value == "reloptions" => Some("NULL::text".to_owned()),
         Expr::AnyOp { right, .. } if is_key_column(&right.to_string()) => Some("false".to_owned()),
+        // The lookup of a `regclass` has only the current schema, but a table of a dataset needs no qualifier either.
+        Expr::BinaryOp { left, op: BinaryOperator::And, right }
+            if matches!(**right, Expr::BinaryOp { op: BinaryOperator::Eq, .. })
+                && right.to_string() == "c.relname = parts[1]"
+                && left.to_string() == "array_length(parts, 1) = 1 AND n.nspname = current_schema()" =>
+        {
+            Some(UNQUALIFIED_NAME_CONDITION.to_owned())
+        }
         Expr::Like { negated, expr, pattern, escape_char: Some(escape), .. } => {
             Some(format!("{expr} {} LIKE replace({pattern}, {escape}, '\\')", if *negated { "NOT" } else { "" }))
         }
