@@ -1,6 +1,6 @@
 # Lists of arrays and some conversions give other rows than PostgreSQL
 
-**Found by** a tester. It is open.
+**Found by** a tester.
 
 **How it shows.** Five conditions select other rows without an error.
 
@@ -12,4 +12,16 @@
 - A simple `CASE` distinguishes a `real` `-0` from `0`.
 - A quoted value of `IN` gets one common type, while PostgreSQL gives it the type of each column in turn.
 
-**Test.** `sql/test_mixed_operands.py`.
+**Fix.** In that order:
+
+- `compare_items` also takes the arrays and rows of an `IN`.
+- An integer beside a `real` becomes `float8`. A `real` divided by a `real` zero now fails too, where it gave infinity.
+- The items of `ANY` and `ALL` get their common type first if one is a `real` or a time. The planner now expands `< ANY` and its kin, since only it knows the types.
+- The operands of `WHEN` lose the sign of their zero, too.
+- An `IN` of a quoted value is split into one list for each type.
+
+**Cost.** `x < ANY (ARRAY[a, b])` with computed items is refused as the left operand of another such comparison, or in a comparison of rows: the planner's copies would multiply unseen.
+
+**Still open.** Two arrays differ if one has `-0` or `24 hours` where the other has `0` or `1 day` (`sql/test_equal_array_items.py`).
+
+**Test.** `sql/test_mixed_operands.py`, `sql/postgres_answers.sql`.

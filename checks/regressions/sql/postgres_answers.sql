@@ -746,3 +746,15 @@ SELECT ARRAY[[1, 2], [3, 4]] @> ARRAY[[1, 4]], ARRAY[[1, 2], [3, 4]] @> ARRAY[3]
 SELECT ARRAY[ROW(1, 2), ROW(3, 4)] @> ARRAY[ROW(1, 2)], ARRAY[ROW(1, 2), ROW(3, 4)] @> ARRAY[ROW(1, 4)]
 -- Products with a large power of ten
 SELECT 1e30 * revenue, revenue * 1e3, revenue * -2.5e13 + 0.5, revenue * 1e3 / 7 > 100, round(revenue * 1e2, 1), revenue * 1e12 % 7 FROM ads
+-- A real beside an integer is computed and compared as float8
+SELECT r * 10 = bid, 10 * r = bid, r + 1, bid - r, r / 3, r * r, r * row_number() OVER (ORDER BY event_id), 16777217 = 16777216::real FROM (SELECT (bid * 0.1)::real AS r, bid, event_id FROM ads WHERE event_id IS NOT NULL) t
+-- The items of an array get their common type before a comparison
+SELECT r = ANY (ARRAY[a, 4.9::real]), r <> ALL (ARRAY[a, 4.9::real]), r <= ALL (ARRAY[a, 99::real]), r >= ANY (ARRAY[a, 99::real]), r = ALL (ARRAY[a, r]), a = ANY (ARRAY[a, r]), a IN (4.9::real, 0.3), a IN (4.9::real, a) FROM (SELECT (bid * 0.1)::real AS r, bid * 0.1 AS a FROM ads) t
+SELECT t < ANY (ARRAY[day, '2025-03-02 08:00']), '2025-03-02 08:00' = ANY (ARRAY[day, t]), day > ALL (ARRAY[t - interval '5 hours', '2025-03-02']), t - day > ALL (ARRAY[interval '5 hours', t - t]) FROM (SELECT "timestamp" AS t, "timestamp"::date AS day FROM ads) t
+SELECT count(*) FILTER (WHERE NOT bid < ANY (ARRAY[revenue, 5])), count(*) FILTER (WHERE NOT bid < revenue OR bid < 5), count(*) FILTER (WHERE bid <> ANY (ARRAY[revenue, NULL])), count(*) FILTER (WHERE channel > ALL (ARRAY[campaign, 'e'])) FROM ads
+-- Computed arrays as items of IN
+SELECT a IN (b, ARRAY[1::bigint], c, ARRAY[bid + 1]), ARRAY[bid] NOT IN (b, c), ARRAY[bid] IN (b, ARRAY[1::bigint]) AND ARRAY[bid] IN (a, ARRAY[2::bigint]), ARRAY[bid] IN (NULL, b) FROM (SELECT bid, ARRAY[bid] AS a, ARRAY[CASE WHEN is_mobile THEN bid ELSE 3 END] AS b, CASE WHEN bid > 5 THEN ARRAY[bid] END AS c FROM ads) t
+-- Negative zero in a simple CASE
+SELECT CASE x WHEN -x THEN 1 ELSE 2 END, CASE x WHEN '-0' THEN 1 WHEN 1 THEN 2 END, CASE -x WHEN 0 THEN 1 WHEN 1 THEN 2 END FROM (SELECT (bid % 2)::float8 AS x FROM ads) t
+-- A quoted value of IN gets the type of each column in turn
+SELECT '2025-03-02 08:00' NOT IN (day, t), '2025-03-02 08:00' IN (t, date '2025-03-02'), '2025-03-02 08:00' IN (day + 1, date '2025-03-02', now()), '2025-03-02' IN (day, '2025-3-2', channel), '4.9' IN (r, revenue), '5' IN (bid, channel, NULL) FROM (SELECT "timestamp" AS t, "timestamp"::date AS day, (bid * 0.1)::real AS r, * FROM ads) t

@@ -65,3 +65,4 @@ SELECT date_trunc('hour', timestamp - timestamp) FROM ads
 SELECT (bid, channel) IN (SELECT budget FROM campaigns) FROM ads
 SELECT campaign, advertiser AS campaign FROM campaigns ORDER BY campaign
 SELECT budget FROM (SELECT *, budget + 1 AS budget FROM campaigns) raised
+SELECT (bid * 0.1)::real / 0::real FROM ads

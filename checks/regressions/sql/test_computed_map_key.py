@@ -3,10 +3,8 @@
 import psycopg
 import pytest
 
-OPEN_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="a computed subscript is cast to an integer")
 
-
-@pytest.mark.parametrize("key", [pytest.param("lower('A')", marks=OPEN_BUG), "'a'"])
+@pytest.mark.parametrize("key", ["lower('A')", "'a'"])
 def test_text_key_finds_its_value(connection, key):
     sql = f"SELECT map(['a'], [1])[{key}]"
     try:
@@ -14,3 +12,7 @@ def test_text_key_finds_its_value(connection, key):
     except psycopg.Error as error:
         pytest.fail(f"{sql}: {error}")
     assert rows == [(1,)]
+
+
+def test_negative_key_is_not_clamped(connection):
+    assert connection.execute("SELECT map([-1, 0], [7, 8])[0 - 1]").fetchall() == [(7,)]

@@ -4,7 +4,6 @@ import pytest
 
 from support.postgres_comparison import check_same_rows
 
-OPEN_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="the answer differs from that of PostgreSQL")
 SOURCE = """SELECT *, (bid * 0.1)::real AS ratio, bid * 0.1 AS amount, "timestamp"::date AS day,
     CASE WHEN bid > 5 THEN channel ELSE 'video' END AS source FROM ads"""
 # Each condition is followed by an equivalent one without the trigger.
@@ -27,6 +26,6 @@ CONDITIONS = {
 
 
 @pytest.mark.parametrize("name", CONDITIONS)
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=OPEN_BUG), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_condition_has_rows_of_postgresql(servers, has_trigger, name):
     check_same_rows(servers, f"SELECT count(*) FROM ({SOURCE}) t WHERE {CONDITIONS[name][0 if has_trigger else 1]}")

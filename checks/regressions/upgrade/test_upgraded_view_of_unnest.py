@@ -6,7 +6,6 @@ from support.harness import Cluster, get_binary_path
 from support.sql_oracle import connect
 
 pytestmark = pytest.mark.releases
-OPEN_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="the alias of unnest now names its column")
 
 
 def read_column_names(cluster):
@@ -14,7 +13,7 @@ def read_column_names(cluster):
         return [column.name for column in connection.execute("SELECT * FROM numbers").description]
 
 
-@pytest.mark.parametrize("alias", [pytest.param("u", marks=OPEN_BUG), "u(number)"])
+@pytest.mark.parametrize("alias", ["u", "u(number)"])
 def test_view_keeps_column_name(alias):
     """The trigger is an alias without a list of columns."""
     with Cluster(1, binary_path=get_binary_path("0.5.0")) as cluster:

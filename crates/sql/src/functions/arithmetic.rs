@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, AsArray, Datum};
+use datafusion::arrow::compute;
 use datafusion::arrow::compute::kernels::numeric;
 use datafusion::arrow::datatypes::{
     DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType, Float64Type, TimeUnit,
@@ -12,16 +13,17 @@ use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Column, DFSchema, ScalarValue};
 use datafusion::config::ConfigOptions;
 use datafusion::functions_nested::expr_fn::make_array;
-use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
+use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr, RawFieldAccessExpr};
 use datafusion::logical_expr::{
-    BinaryExpr, ColumnarValue, Expr, ExprSchemable, LogicalPlan, Operator, Projection, ScalarFunctionArgs, ScalarUDF,
-    ScalarUDFImpl, Signature, Volatility, cast, lit,
+    BinaryExpr, ColumnarValue, Expr, ExprSchemable, GetFieldAccess, LogicalPlan, Operator, Projection,
+    ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, cast, lit,
 };
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::physical_expr_common::datum;
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 use userseq_model::Amount;
 
+use super::arguments::clamp_subscript;
 use super::common_types::find_common_type;
 use super::date_part::create_date_part;
 use super::intervals::{INTERVAL_TYPE, is_interval, scale_interval};
@@ -116,6 +118,8 @@ impl ExprPlanner for OperandTypes {
                 (DataType::Decimal128(..), DataType::Float32 | DataType::Float64) => {
                     *operand = cast(operand.clone(), DataType::Float64);
                 }
+                // The integer would become a `real`.
+                (_, DataType::Float32) if own_type.is_integer() => *operand = cast(operand.clone(), DataType::Float64),
                 // Beside a signed integer, a row number would become a decimal.
                 (DataType::UInt64, _) => *operand = cast(operand.clone(), DataType::Int64),
                 // Converting the instant instead would keep a scan from skipping times.
@@ -127,6 +131,23 @@ impl ExprPlanner for OperandTypes {
                 }
                 _ => {}
             }
+        }
+        Ok(PlannerResult::Original(raw))
+    }
+
+    /// Only the subscripts of an array are clamped, since the key of a map may have any type and value.
+    fn plan_field_access(
+        &self,
+        mut raw: RawFieldAccessExpr,
+        schema: &DFSchema,
+    ) -> Result<PlannerResult<RawFieldAccessExpr>> {
+        match &mut raw.field_access {
+            _ if matches!(raw.expr.get_type(schema), Ok(DataType::Map(..))) => {}
+            GetFieldAccess::ListIndex { key } => clamp_subscript(key),
+            GetFieldAccess::ListRange { start, stop, .. } => {
+                [start, stop].into_iter().for_each(|it| clamp_subscript(it))
+            }
+            GetFieldAccess::NamedStructField { .. } => {}
         }
         Ok(PlannerResult::Original(raw))
     }
@@ -201,7 +222,7 @@ impl AnalyzerRule for OverflowChecks {
 fn check_operators(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     let is_unchecked = |operator, data_type: &DataType| match operator {
         Operator::Plus | Operator::Minus | Operator::Multiply => data_type.is_integer(),
-        Operator::Divide => *data_type == DataType::Float64,
+        Operator::Divide => data_type.is_floating(),
         _ => false,
     };
     rewrite_expressions(plan, |expression, schema| match expression {
@@ -291,6 +312,7 @@ impl ScalarUDFImpl for CheckedOperator {
 
 fn divide_floats(dividends: &dyn Datum, divisors: &dyn Datum) -> Result<ArrayRef, ArrowError> {
     let quotients = numeric::div(dividends, divisors)?;
-    let is_finite = quotients.as_primitive::<Float64Type>().iter().flatten().all(f64::is_finite);
+    let wide_quotients = compute::cast(&quotients, &DataType::Float64)?;
+    let is_finite = wide_quotients.as_primitive::<Float64Type>().iter().flatten().all(f64::is_finite);
     if is_finite { Ok(quotients) } else { Err(ArrowError::DivideByZero) }
 }

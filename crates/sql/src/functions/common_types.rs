@@ -5,27 +5,48 @@
 
 use datafusion::arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use datafusion::common::DFSchema;
+use datafusion::logical_expr::expr::InList;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
 use datafusion::logical_expr::type_coercion::other::get_coerce_type_for_case_expression;
-use datafusion::logical_expr::{Expr, ExprSchemable, cast};
+use datafusion::logical_expr::{Expr, ExprSchemable, Operator, binary_expr, cast, lit};
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 use userseq_model::Amount;
 
+use super::arithmetic::OperandTypes;
 use super::intervals::INTERVAL_TYPE;
 use crate::error::Result;
 
-/// The planner has no hook for `CASE`, `IS DISTINCT FROM`, `= ANY` or a call, so each becomes the left operand of this operator, which no
-/// statement can spell. The right operand is a null `timestamptz`, whose type has the zone of the session.
+/// The planner has no hook for `CASE`, `IS DISTINCT FROM`, `= ANY`, `BETWEEN` or a call, so each becomes the left operand of this
+/// operator, which no statement can spell. The right operand is a null `timestamptz`, whose type has the zone of the session.
 pub(crate) const COMMON_TYPE_OPERATOR: &str = "unify operands";
 /// The functions whose result type depends on this conversion.
 pub(crate) const COMMON_TYPE_FUNCTIONS: [&str; 6] =
     ["coalesce", "date_bin", "date_trunc", "greatest", "least", "nullif"];
+
+/// After a comparison, this names an operator that no statement can spell. Its left operand is an `IN` that stands for that
+/// comparison with `ANY` of the items, or a `NOT IN` for `ALL`. The planner copies the value for each item.
+pub(crate) const QUANTIFIER_SUFFIX: &str = " quantified_by_list";
+
+const COMPARISONS: [(BinaryOperator, Operator); 6] = [
+    (BinaryOperator::Eq, Operator::Eq),
+    (BinaryOperator::NotEq, Operator::NotEq),
+    (BinaryOperator::Lt, Operator::Lt),
+    (BinaryOperator::LtEq, Operator::LtEq),
+    (BinaryOperator::Gt, Operator::Gt),
+    (BinaryOperator::GtEq, Operator::GtEq),
+];
 
 #[derive(Debug)]
 pub(super) struct CommonTypes;
 
 impl ExprPlanner for CommonTypes {
     fn plan_binary_op(&self, mut raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
+        if let (BinaryOperator::Custom(name), Expr::InList(test)) = (&raw.op, &mut raw.left)
+            && let Some(name) = name.strip_suffix(QUANTIFIER_SUFFIX)
+            && let Some(operators) = COMPARISONS.iter().find(|(operator, _)| operator.to_string() == name)
+        {
+            return compare_each_item(test, operators, schema).map(PlannerResult::Planned);
+        }
         if !matches!(&raw.op, BinaryOperator::Custom(name) if name == COMMON_TYPE_OPERATOR) {
             return Ok(PlannerResult::Original(raw));
         }
@@ -53,9 +74,14 @@ impl ExprPlanner for CommonTypes {
             Expr::ScalarFunction(call) => _ = unify_operands(call.args.iter_mut().collect(), schema),
             Expr::BinaryExpr(test) => _ = unify_comparison(vec![&mut test.left, &mut test.right], schema),
             // It stands for `= ANY`, which compares a `real` as an operator does.
-            Expr::InList(test) if test.expr.get_type(schema).is_ok_and(|it| it == DataType::Float32) => {
-                unify_comparison(test.list.iter_mut().chain([&mut *test.expr]).collect(), schema);
+            Expr::InList(test) => {
+                unify_array_items(&mut test.list, schema);
+                if test.expr.get_type(schema).is_ok_and(|it| it == DataType::Float32) {
+                    unify_comparison(test.list.iter_mut().chain([&mut *test.expr]).collect(), schema);
+                }
             }
+            // Its value is a parameter, which keeps the type of its first comparison.
+            Expr::Between(test) => _ = unify_comparison(vec![&mut test.expr, &mut test.low], schema),
             _ => {}
         }
         Ok(PlannerResult::Planned(raw.left))
@@ -64,6 +90,28 @@ impl ExprPlanner for CommonTypes {
     fn plan_array_literal(&self, mut items: Vec<Expr>, schema: &DFSchema) -> Result<PlannerResult<Vec<Expr>>> {
         unify_operands(items.iter_mut().collect(), schema);
         Ok(PlannerResult::Original(items))
+    }
+}
+
+fn compare_each_item(test: &mut InList, operators: &(BinaryOperator, Operator), schema: &DFSchema) -> Result<Expr> {
+    unify_array_items(&mut test.list, schema);
+    let compare_item = |item| {
+        let raw = RawBinaryExpr { op: operators.0.clone(), left: *test.expr.clone(), right: item };
+        Ok(match OperandTypes.plan_binary_op(raw, schema)? {
+            PlannerResult::Original(raw) => binary_expr(raw.left, operators.1, raw.right),
+            PlannerResult::Planned(comparison) => comparison,
+        })
+    };
+    let comparisons = std::mem::take(&mut test.list).into_iter().map(compare_item).collect::<Result<Vec<_>>>()?;
+    let combine = if test.negated { Expr::and } else { Expr::or };
+    Ok(comparisons.into_iter().reduce(combine).unwrap_or(lit(test.negated)))
+}
+
+/// Casts the `items` of `ANY` or `ALL` to the type of their array, if that can change a comparison.
+fn unify_array_items(items: &mut [Expr], schema: &DFSchema) {
+    let is_real_or_time = |it| matches!(it, DataType::Float32 | DataType::Date32 | DataType::Timestamp(..));
+    if items.iter().any(|item| item.get_type(schema).is_ok_and(is_real_or_time)) {
+        unify_operands(items.iter_mut().collect(), schema);
     }
 }
 

@@ -26,11 +26,12 @@ pub(crate) const COMPARE_ITEMS_FUNCTION_NAME: &str = "compare_items";
 pub(crate) const CONTAINS_ITEMS_FUNCTION_NAME: &str = "contains_items";
 
 pub(super) fn list_item_functions() -> [ScalarUDF; 2] {
-    [create_compare_items(), ContainsItems(Signature::user_defined(Volatility::Immutable)).into()]
+    [create_compare_items(false), ContainsItems(Signature::user_defined(Volatility::Immutable)).into()]
 }
 
-pub(crate) fn create_compare_items() -> ScalarUDF {
-    CompareItems(Signature::user_defined(Volatility::Immutable)).into()
+/// With `is_in_list`, the array has the items of `IN`, which may be arrays. `ANY` would compare their elements.
+pub(crate) fn create_compare_items(is_in_list: bool) -> ScalarUDF {
+    CompareItems { is_in_list, signature: Signature::user_defined(Volatility::Immutable) }.into()
 }
 
 fn find_item_type(array_type: &DataType) -> Result<&DataType> {
@@ -83,7 +84,10 @@ fn find_items(arrays: &ListArray, row: usize) -> Option<Range<usize>> {
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
-struct CompareItems(Signature);
+struct CompareItems {
+    is_in_list: bool,
+    signature: Signature,
+}
 
 impl ScalarUDFImpl for CompareItems {
     fn name(&self) -> &str {
@@ -91,13 +95,13 @@ impl ScalarUDFImpl for CompareItems {
     }
 
     fn signature(&self) -> &Signature {
-        &self.0
+        &self.signature
     }
 
     fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
         let [value_type, array_type, _] = types else { return plan_err!("expected 3 arguments") };
         let common_type = find_comparison_type(value_type, find_item_type(array_type)?)?;
-        if common_type.is_nested() {
+        if common_type.is_nested() && !self.is_in_list {
             return not_impl_err!("a computed list of arrays or rows; use = with OR");
         }
         Ok(vec![common_type.clone(), DataType::new_list(common_type, true), DataType::Utf8])

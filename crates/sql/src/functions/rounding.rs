@@ -6,7 +6,7 @@ use datafusion::arrow::array::{Array, ArrayRef, AsArray, Float64Array, make_arra
 use datafusion::arrow::compute::binary;
 use datafusion::arrow::datatypes::{DataType, Float32Type, Float64Type, Int32Type};
 use datafusion::common::DFSchema;
-use datafusion::logical_expr::{ColumnarValue, Expr, ExprSchemable, cast};
+use datafusion::logical_expr::{Case, ColumnarValue, Expr, ExprSchemable, cast};
 
 use super::kernel::{apply_kernel, create_kernel};
 
@@ -32,7 +32,9 @@ pub(super) fn divide_decimals(dividend: Expr, divisor: Expr) -> Expr {
 pub(super) fn unify_zeros(expression: &mut Expr, schema: &DFSchema) -> bool {
     let operands: Vec<&mut Expr> = match expression {
         Expr::InList(test) => test.list.iter_mut().chain([&mut *test.expr]).collect(),
-        Expr::Case(case) => case.expr.iter_mut().map(|value| &mut **value).collect(),
+        Expr::Case(Case { expr: Some(value), when_then_expr, .. }) => {
+            when_then_expr.iter_mut().map(|(test, _)| &mut **test).chain([&mut **value]).collect()
+        }
         Expr::ScalarFunction(call) if call.name() == "nullif" => call.args.iter_mut().collect(),
         Expr::AggregateFunction(call) => {
             let arguments = call.params.args.iter_mut().filter(|_| call.params.distinct);

@@ -57,7 +57,7 @@ impl QueryPlan {
     pub async fn new(statement: &Statement, scope: Arc<Scope>, system_catalog: &SystemCatalog) -> Result<Self> {
         let names = Names::new(scope);
         let state = create_state(&names, statement.reads_system_catalog().then_some(system_catalog))?;
-        let tree = statement.build_tree(|name| names.is_user_table(name)).map_err(wrap_error)?;
+        let tree = statement.build_tree(&names).map_err(wrap_error)?;
         let cte_names = list_cte_names(&tree);
         let plan = plan_query(&state, tree).await?;
         let used_scope = names.get_used_scope();
@@ -90,11 +90,7 @@ impl QueryPlan {
 /// Plans the query of `definition`, a `CREATE VIEW` statement.
 pub(crate) async fn plan_view(names: &Arc<Names>, definition: &str) -> Result<LogicalPlan> {
     let statements = Statement::parse_all(definition).map_err(wrap_error)?;
-    plan_query(
-        &create_state(names, None)?,
-        statements[0].build_tree(|name| names.is_user_table(name)).map_err(wrap_error)?,
-    )
-    .await
+    plan_query(&create_state(names, None)?, statements[0].build_tree(names).map_err(wrap_error)?).await
 }
 
 fn list_cte_names(tree: &ast::Statement) -> HashSet<String> {

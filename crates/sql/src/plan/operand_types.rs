@@ -23,8 +23,7 @@ const MAX_EXPANDED_ITEM_COUNT: usize = 3;
 
 pub(super) fn resolve_mixed_types(plan: LogicalPlan) -> Result<LogicalPlan> {
     let resolve_operands = |expression, schema: &DFSchema| {
-        unify_compared_values(expression, schema)?
-            .transform_data(|expression| compare_computed_items(expression, schema))?
+        resolve_comparisons(expression, schema)?
             .transform_data(narrow_place_count)?
             .transform_data(|expression| adapt_operand(expression, schema))
     };
@@ -80,6 +79,28 @@ fn narrow_place_count(mut expression: Expr) -> Result<Transformed<Expr>> {
     Ok(Transformed::no(expression))
 }
 
+/// Splits an `IN` of a quoted value into lists whose items give that value one type. PostgreSQL reads it in the type of each
+/// computed item in turn, and in the common type of the constants.
+fn resolve_comparisons(expression: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    let resolve = |it| unify_compared_values(it, schema)?.transform_data(|it| compare_computed_items(it, schema));
+    let test = match expression {
+        Expr::InList(test) if is_quoted(&test.expr) && test.list.iter().any(Expr::any_column_refs) => test,
+        expression => return resolve(expression),
+    };
+    let mut lists: Vec<(_, Vec<Expr>)> = Vec::new();
+    for item in test.list {
+        let is_distinct_type = |it: &DataType| it.is_temporal() || it.is_floating() || it.is_string();
+        let key = item.any_column_refs().then(|| item.get_type(schema).ok().filter(is_distinct_type));
+        match lists.iter_mut().find(|(other_key, _)| *other_key == key) {
+            Some((_, items)) => items.push(item),
+            None => lists.push((key, vec![item])),
+        }
+    }
+    let tests = lists.into_iter().map(|(_, items)| Ok(resolve(test.expr.as_ref().clone().in_list(items, false))?.data));
+    let has_match = tests.collect::<Result<Vec<_>>>()?.into_iter().reduce(Expr::or).expect("the list has an item");
+    Ok(Transformed::yes(if test.negated { !has_match } else { has_match }))
+}
+
 fn unify_compared_values(mut expression: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     let is_list = matches!(expression, Expr::InList(_));
     let (value, mut items): (&mut Expr, Vec<&mut Expr>) = match &mut expression {
@@ -111,9 +132,15 @@ fn is_quoted(operand: &Expr) -> bool {
 /// Casts the constants among `items` to the type that PostgreSQL reads them in, where a wider type would give other values.
 /// It compares each item with `value` separately, except that several constants of `IN` get one common type with `value`.
 fn narrow_constants(value: &Expr, items: &mut [&mut Expr], is_list: bool, schema: &DFSchema) -> bool {
-    let Ok(value_type @ (DataType::Date32 | DataType::Timestamp(_, None) | DataType::Float32)) = value.get_type(schema)
-    else {
-        return false;
+    let is_real = |item: &&mut Expr| item.get_type(schema).is_ok_and(|it| it == DataType::Float32);
+    let value_type = match value.get_type(schema) {
+        Ok(value_type @ (DataType::Date32 | DataType::Timestamp(_, None) | DataType::Float32)) => value_type,
+        Ok(value_type)
+            if is_list && value_type.is_numeric() && items.iter().any(|it| is_real(it) && !it.any_column_refs()) =>
+        {
+            value_type
+        }
+        _ => return false,
     };
     let mut constants = Vec::from_iter(items.iter_mut().filter(|item| !item.any_column_refs()));
     if !is_list || constants.len() == 1 {
@@ -142,8 +169,8 @@ fn compare_computed_items(expression: Expr, schema: &DFSchema) -> Result<Transfo
     let has_match = if test.list.len() == 1 || can_copy_value && test.list.len() <= MAX_EXPANDED_ITEM_COUNT {
         let comparisons = test.list.into_iter().map(|item| test.expr.as_ref().clone().eq(item));
         comparisons.reduce(Expr::or).expect("the list has an item")
-    } else if test.expr.get_type(schema).is_ok_and(|it| !it.is_nested()) {
-        create_compare_items().call(vec![*test.expr, make_array(test.list), lit("=")])
+    } else if test.expr.get_type(schema).is_ok() {
+        create_compare_items(true).call(vec![*test.expr, make_array(test.list), lit("=")])
     } else {
         return Ok(Transformed::no(Expr::InList(test)));
     };

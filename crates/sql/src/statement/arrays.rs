@@ -12,7 +12,9 @@ use regex::Regex;
 use super::calls::{fill_template, request_common_type};
 use super::dialect::{Flow, create_call};
 use super::row_comparisons::can_copy;
+use crate::functions::common_types::QUANTIFIER_SUFFIX;
 use crate::functions::compare_items::{COMPARE_ITEMS_FUNCTION_NAME, CONTAINS_ITEMS_FUNCTION_NAME};
+use crate::functions::labels::LABEL_FUNCTION_NAME;
 
 /// A comparison other than `= ANY` and `<> ALL` nests once for each item.
 const MAX_ITEM_COUNT: usize = 100;
@@ -51,6 +53,17 @@ pub(super) fn translate_arrays(expression: &mut Expr) -> Flow {
                 }
                 Some(list) if list.len() > MAX_ITEM_COUNT || !can_copy(left) => {
                     return Flow::Break("ANY or ALL with this operator and a long operand or array; use min or max");
+                }
+                // The items get their common type first, which only the planner knows.
+                Some(list)
+                    if list.len() > 1
+                        && !list.iter().all(|item| matches!(item, Expr::Value(_)))
+                        && find_any_operator(compare_op, is_all).is_some() =>
+                {
+                    let test = Expr::InList { expr: left.clone(), list, negated: is_all };
+                    let op = BinaryOperator::Custom(format!("{compare_op}{QUANTIFIER_SUFFIX}"));
+                    let tests = Expr::BinaryOp { left: test.into(), op, right: Expr::value(Value::Null).into() };
+                    *expression = create_call(LABEL_FUNCTION_NAME, [tests]);
                 }
                 Some(list) => {
                     let compare =

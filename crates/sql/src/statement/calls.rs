@@ -134,7 +134,7 @@ pub(super) fn request_common_type(expression: &mut Expr) {
 }
 
 /// Replaces `number` by 0 where it is negative.
-pub(super) fn clamp_to_zero(number: &mut Expr) {
+fn clamp_to_zero(number: &mut Expr) {
     if !matches!(number, Expr::Value(_)) {
         *number = fill_template("clamp_to_zero($1::bigint)", std::slice::from_ref(number));
     }

@@ -10,7 +10,7 @@ use datafusion::sql::sqlparser::ast::{
 use userseq_model::{Error, Result};
 
 use super::arrays::translate_arrays;
-use super::calls::{clamp_to_zero, fill_template, is_number, request_common_type, translate_call};
+use super::calls::{fill_template, is_number, request_common_type, translate_call};
 use super::distinct_on::align_distinct_keys;
 use super::hidden_columns::rename_hiding_outputs;
 use super::labels::label_expressions;
@@ -26,14 +26,16 @@ use super::windows::expand_windows;
 use crate::functions::arithmetic::NEGATION_OPERATOR;
 use crate::functions::time::TIME_ZONE_FUNCTION_NAME;
 
-pub(super) fn translate_tree(tree: &mut Statement) -> Result<()> {
+pub(super) fn translate_tree(tree: &mut Statement, is_unbound_view: bool) -> Result<()> {
     rename_repeated_columns(tree);
-    let refusal = tree.visit(&mut Translator).break_value();
+    let refusal = tree.visit(&mut Translator { is_unbound_view }).break_value();
     label_expressions(tree);
     refusal.map_or(Ok(()), |feature| Err(Error::invalid_request(format!("not supported: {feature}"))))
 }
 
-struct Translator;
+struct Translator {
+    is_unbound_view: bool,
+}
 
 /// Breaks with what is not supported.
 pub(super) type Flow<T = ()> = ControlFlow<&'static str, T>;
@@ -80,7 +82,7 @@ impl VisitorMut for Translator {
                 Flow::Break("WITH ORDINALITY; number the rows with row_number() OVER (ORDER BY ...)")
             }
             _ => {
-                translate_table_function(relation);
+                translate_table_function(relation, self.is_unbound_view);
                 Flow::Continue(())
             }
         }
@@ -111,7 +113,6 @@ impl VisitorMut for Translator {
                             "a negative subscript; use array_element or array_slice to count from the end",
                         );
                     }
-                    clamp_to_zero(subscript);
                 }
             }
             Expr::Substring { expr, substring_from: Some(pattern), substring_for: None, .. } if matches!(&**pattern, Expr::Value(constant) if matches!(constant.value, Value::SingleQuotedString(_))) =>

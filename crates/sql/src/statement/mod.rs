@@ -33,6 +33,7 @@ use userseq_model::{Error, ErrorCode, Result};
 pub use self::parameters::Parameter;
 use crate::error::convert_error;
 use crate::memory::ledger::{LedgerGuard, update_ledger};
+use crate::relations::names::Names;
 
 /// Smaller charges are bounded by the number of threads that parse. So `ROLLBACK` works while a node has no query memory.
 const MIN_CHARGED_BYTES: usize = 128 << 10;
@@ -104,10 +105,10 @@ impl Statement {
     /// Returns the syntax tree to plan, in the dialect of DataFusion. Needs a large stack and a budget.
     ///
     /// Only this refuses unsupported syntax, so a view that an earlier release accepted can be restored.
-    pub(crate) fn build_tree(&self, is_user_table: impl Fn(&[String]) -> bool) -> Result<ast::Statement> {
+    pub(crate) fn build_tree(&self, names: &Arc<Names>) -> Result<ast::Statement> {
         let mut tree = self.parse_tree()?;
-        membership::expand_membership_columns(&mut tree, is_user_table);
-        dialect::translate_tree(&mut tree)?;
+        membership::expand_membership_columns(&mut tree, |name| names.is_user_table(name));
+        dialect::translate_tree(&mut tree, names.is_in_unbound_view())?;
         Ok(tree)
     }
 

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use userseq_model::{Error, Result};
 
+use super::calls::request_common_type;
 use super::dialect::create_call;
 
 const MAX_DECIMAL_PRECISION: usize = 38;
@@ -19,6 +20,8 @@ pub enum Parameter {
     /// None yet. The statement can be described, but not run.
     Unbound,
     /// Like a quoted constant or `NULL`, whose type follows from its use.
+    Quoted(Option<String>),
+    /// One of the PostgreSQL protocol. It is like [`Self::Quoted`], but has one type in both comparisons of `BETWEEN`.
     Untyped(Option<String>),
     /// A text or null, and the name of the SQL type to which it is cast.
     Typed(Option<String>, String),
@@ -40,7 +43,7 @@ impl Parameter {
 
     fn from_scalar(json: &RawValue) -> Result<Self> {
         Ok(match json.get() {
-            text if let Ok(value) = serde_json::from_str(text) => Self::Untyped(value),
+            text if let Ok(value) = serde_json::from_str(text) => Self::Quoted(value),
             text @ ("true" | "false") => Self::Typed(Some(text.to_owned()), "boolean".to_owned()),
             text if text.parse::<f64>().is_ok() => Self::Number(text.to_owned()),
             _ => return Err(Error::invalid_request("a parameter must be a scalar or an array of scalars")),
@@ -61,7 +64,7 @@ impl Parameter {
     pub fn get_text(&self) -> &str {
         match self {
             Self::Unbound => "",
-            Self::Untyped(text) | Self::Typed(text, _) => text.as_deref().unwrap_or_default(),
+            Self::Quoted(text) | Self::Untyped(text) | Self::Typed(text, _) => text.as_deref().unwrap_or_default(),
             Self::Number(text) | Self::Hexadecimal(text) | Self::JsonArray(text) => text,
         }
     }
@@ -71,7 +74,7 @@ impl Parameter {
             |text: Option<&str>| Expr::value(text.map_or(Value::Null, |it| Value::SingleQuotedString(it.into())));
         Some(match self {
             Self::Unbound => return None,
-            Self::Untyped(text) => quote(text.as_deref()),
+            Self::Quoted(text) | Self::Untyped(text) => quote(text.as_deref()),
             Self::Typed(text, type_name) => Expr::Cast {
                 kind: CastKind::DoubleColon,
                 expr: quote(text.as_deref()).into(),
@@ -96,8 +99,21 @@ pub(super) fn find_parameter<'a>(expression: &Expr, parameters: &'a [Parameter])
     parameters.get(name.strip_prefix('$')?.parse::<usize>().ok()?.checked_sub(1)?)
 }
 
+fn is_untyped(expression: &Expr, parameters: &[Parameter]) -> bool {
+    match expression {
+        Expr::Nested(expression) => is_untyped(expression, parameters),
+        _ => matches!(find_parameter(expression, parameters), Some(Parameter::Untyped(_))),
+    }
+}
+
 /// Leaves the placeholders that have no value.
 pub(super) fn bind_parameters(tree: &mut ast::Statement, parameters: &[Parameter]) {
+    let _ = visit_expressions_mut(tree, |expression| {
+        if matches!(expression, Expr::Between { expr, .. } if is_untyped(expr, parameters)) {
+            request_common_type(expression);
+        }
+        ControlFlow::<()>::Continue(())
+    });
     let _ = visit_expressions_mut(tree, |expression| {
         if let Some(value) = find_parameter(expression, parameters).and_then(Parameter::create_expression) {
             *expression = value;

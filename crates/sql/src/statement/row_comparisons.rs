@@ -6,6 +6,7 @@ use datafusion::sql::sqlparser::ast::{
 
 use super::calls::fill_template;
 use super::dialect::{Flow, create_call};
+use crate::functions::common_types::QUANTIFIER_SUFFIX;
 
 /// DataFusion's `IN` takes one column, so `(a, b) IN (query)` becomes a test of rows, which the planner unpacks again.
 pub(crate) const ROW_FUNCTION_NAME: &str = "struct";
@@ -112,7 +113,8 @@ fn list_pairs(left: &Expr, right: &Expr) -> Flow<Vec<[Expr; 2]>> {
 pub(super) fn can_copy(value: &Expr) -> bool {
     let text = value.to_string().to_ascii_lowercase();
     matches!(value, Expr::Value(_))
-        || (text.len() <= MAX_EXPRESSION_BYTES && !text.contains("random(") && !text.contains("uuid("))
+        || (text.len() <= MAX_EXPRESSION_BYTES
+            && !["random(", "uuid(", QUANTIFIER_SUFFIX].iter().any(|it| text.contains(it)))
 }
 
 fn compare_rows(left: &Expr, operator: &BinaryOperator, right: &Expr) -> Flow<Expr> {

@@ -8,7 +8,8 @@ use datafusion::sql::sqlparser::ast::{
 use super::calls::fill_template;
 use crate::relations::series::SERIES_FUNCTION_NAME;
 
-pub(super) fn translate_table_function(relation: &mut TableFactor) {
+/// With `is_unbound_view`, the column of `unnest` keeps the name that it had in 0.5.0.
+pub(super) fn translate_table_function(relation: &mut TableFactor, is_unbound_view: bool) {
     // The parser takes `LATERAL unnest(...)` for an ordinary function.
     if let TableFactor::Function { name, args, alias, .. } = relation
         && name.to_string().eq_ignore_ascii_case("unnest")
@@ -23,7 +24,9 @@ pub(super) fn translate_table_function(relation: &mut TableFactor) {
         };
     }
     match relation {
-        TableFactor::UNNEST { array_exprs, alias, .. } if array_exprs.len() == 1 => name_column(alias),
+        TableFactor::UNNEST { array_exprs, alias, .. } if array_exprs.len() == 1 && !is_unbound_view => {
+            name_column(alias)
+        }
         TableFactor::Table { name, args: Some(call), alias, .. }
             if name.to_string().eq_ignore_ascii_case(SERIES_FUNCTION_NAME) =>
         {
