@@ -9,7 +9,7 @@
 **Fix.** Without a key, the source and the `to` of each partition are the batch's key. The rule for a batch with and without its key then matches
 it with a copy that release 0.5.0 has stored, so no bound on the time is needed.
 
-**Limit.** A stored batch without a key or offsets, or of 0.5.0, absorbs every later batch with exactly its rows. A stream that is read again under another
+**Limit.** That rule [absorbed every later batch](bug-keyless-batch-absorbs-batches-with-offsets.md) with the same rows, and now applies only to a first one. A stream that is read again under another
 source counts again; that cannot be told from a second stream.
 
 **Test.** `test_equal_batches_with_offsets.py`.

@@ -1,4 +1,4 @@
-# One stored batch absorbs every equal batch with offsets
+# One stored batch absorbed every equal batch with offsets
 
 **Found by** a tester of the clients.
 
@@ -6,6 +6,15 @@
 
 **Cause.** A batch with a key repeats an equal one without, and nothing records that a stored event has already stood for another key.
 
-**Fix.** Open.
+**Fix.** A batch that continues from a stored offset gets a source of its own, like a Kafka message, and so repeats no batch with other offsets or none. One in which every `from` is `null` keeps the
+rule, since a client that adopts offsets may resend its last batch. No replica changes.
+
+**Cost.** A stream that release 0.5.0 has stored counts again from its second batch if it is read under another source, as one of this release does. So does a later batch that is sent again without its offsets.
+The first batch of each partition or source can still be absorbed.
+
+| Option | Why not |
+|---|---|
+| No batch with offsets repeats one without | A client that adopts offsets would double its last batch. |
+| A stored event stands for one key only | A dropped row leaves no record, so each replica would have to store which key an event has absorbed. |
 
 **Test.** `test_offsets_after_keyless_batch.py`.

@@ -9,7 +9,6 @@ from support.kafka_broker import count_events
 
 BATCH_COUNT = 4
 MESSAGE = b'{"user_id": "ana", "timestamp": "2026-11-01", "event_type": "impression"}'
-OPEN_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="one stored event absorbs each later batch")
 
 
 def send_message(cluster, offset=None):
@@ -26,7 +25,7 @@ def check_event_count(cluster):
         pytest.fail(f"expected an event for each of {BATCH_COUNT} offsets, actual {event_count}")
 
 
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=OPEN_BUG), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_offsets_count_after_batch_without_offsets(cluster, has_trigger):
     """The trigger is an earlier batch with the same row, and neither a key nor offsets."""
     cluster.run_checked_command("dataset", "put", "ads", "--append")
@@ -38,7 +37,6 @@ def test_offsets_count_after_batch_without_offsets(cluster, has_trigger):
 
 
 @pytest.mark.releases
-@OPEN_BUG
 def test_offsets_count_after_upgrade():
     with Cluster(1, binary_path=get_binary_path("0.5.0")) as cluster:
         cluster.run_checked_command("dataset", "put", "ads", "--append")

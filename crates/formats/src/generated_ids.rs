@@ -23,6 +23,10 @@ use crate::arrow::{ID_SCHEME_KEY, IDENTITY_KEY};
 use crate::parse::{is_null_marker, is_null_name};
 use crate::{Batches, Body, Error, Format, Input, Result};
 
+/// Starts the key of a batch that continues from stored offsets. Unlike another batch with a key, it does not repeat an equal
+/// batch without one. No header has a line break, so no client's key has this prefix.
+pub const CONTINUATION_KEY_PREFIX: &str = "continuation\n";
+
 impl Input {
     /// Hashes the bytes of the input and the values in the names of its directories.
     pub fn hash_content(&self) -> Result<u64> {
@@ -147,7 +151,13 @@ pub fn assign_batch_ids(batches: &mut [EventBatch], key: Option<&str>, context: 
     let row_hashes = Vec::from_iter(batches.iter().map(|batch| hash_rows(batch, context)));
     let fingerprint = row_hashes.iter().flatten().copied().fold(0, u128::wrapping_add);
     let source = SourceId::from_parts(&[b"batch", &fingerprint.to_le_bytes()]);
-    let source = key.filter(|key| !key.starts_with(RETRY_KEY_PREFIX)).map_or(source, |key| source.with_batch_key(key));
+    let source = match key.filter(|key| !key.starts_with(RETRY_KEY_PREFIX)) {
+        None => source,
+        Some(key) if key.starts_with(CONTINUATION_KEY_PREFIX) => {
+            SourceId::from_parts(&[b"continuation", &fingerprint.to_le_bytes(), key.as_bytes()])
+        }
+        Some(key) => source.with_batch_key(key),
+    };
     let ranks = rank_ties(batches, &row_hashes);
     for (batch, ranks) in batches.iter_mut().zip(ranks) {
         batch.event_ids.assign_missing(|row| GeneratedId { source, number: ranks[row] });

@@ -48,7 +48,9 @@ pub use budget::{BodyBudget, BodyReservation};
 pub use check::{CheckReport, check_inputs, describe_similar_event_types};
 pub use directory::{TABLE_LOGS, describe_table_format, is_hidden_name, open_inputs};
 pub use error::{Error, Result, RowError};
-pub use generated_ids::{FramePosition, IdContext, assign_batch_ids, assign_stream_ids, rank_positions};
+pub use generated_ids::{
+    CONTINUATION_KEY_PREFIX, FramePosition, IdContext, assign_batch_ids, assign_stream_ids, rank_positions,
+};
 pub use grouping::{BatchGroup, take_slice_batches};
 pub use infer::{describe_null_words, infer_schema, infer_schema_with_notes};
 pub use input::{Input, read_stream};

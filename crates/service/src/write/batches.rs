@@ -7,7 +7,7 @@ use bytes::Bytes;
 use userseq_api::{Commit, ReadReport};
 use userseq_catalog::Dataset;
 use userseq_cluster::BatchKey;
-use userseq_formats::{Body, Format};
+use userseq_formats::{Body, CONTINUATION_KEY_PREFIX, Format};
 use userseq_model::{
     DateLabels, ErrorCode, EventBatch, FileDigests, FloatLabels, OffsetUpdate, ParseOptions, Principal, PropertyType,
     RETRY_KEY_PREFIX, Result, Role, count_conflicts,
@@ -43,8 +43,11 @@ impl BatchRequest {
             // Each `to` commits only once, since offsets only advance.
             let ends = BTreeMap::from_iter(partitions.iter().map(|range| (range.partition, range.to)));
             let ends = String::from_iter(ends.iter().map(|(partition, to)| format!("{partition}:{to},")));
+            // The first batch of a client that adopts offsets may repeat its last one without them.
+            let is_first = partitions.iter().all(|range| range.from.is_none());
             // No header has a line break, so this is no client's key.
-            Some(format!("offsets\n{ends}\n{source}"))
+            let prefix = if is_first { "offsets\n" } else { CONTINUATION_KEY_PREFIX };
+            Some(format!("{prefix}{ends}\n{source}"))
         })
     }
 }
@@ -189,5 +192,9 @@ mod tests {
         };
         let offsets_key = "offsets\n0:12,3:7,\nclicks";
         assert_eq!([None, Some("retry-1"), Some("monday")].map(build_key), [offsets_key, offsets_key, "monday"]);
+        let mut later_offsets = offsets.clone();
+        later_offsets.partitions[0].from = Some(2);
+        let request = BatchRequest { offsets: Some(later_offsets), ..BatchRequest::default() };
+        assert_eq!(request.build_identity_key().unwrap(), "continuation\n0:12,3:7,\nclicks");
     }
 }
