@@ -8,6 +8,6 @@
 
 **Fix.** The digest is always recorded under the frame's name, and in a dataset of 0.5.0 also under the name of that release.
 
-**Cost.** In such a dataset, a slice of a frame takes two of the 9,000 remembered files.
+**Cost.** In such a dataset, each slice of a frame takes one of the 9,000 remembered files.
 
 **Test.** `test_frame_reread_across_bound.py`.

@@ -9,7 +9,6 @@ from support.harness import Cluster
 
 ROW_COUNT = 500_000
 USER_COUNT = 1000
-OPEN_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="a digest is recorded under the bounds of its slice")
 
 
 def build_frame():
@@ -28,7 +27,7 @@ def check_reread_is_refused(client, frame):
 
 
 @pytest.mark.extended
-@pytest.mark.parametrize("memory_limit", [pytest.param("4GB", marks=OPEN_BUG), "512MB"])
+@pytest.mark.parametrize("memory_limit", ["4GB", "512MB"])
 def test_reread_is_refused_after_restart(memory_limit):
     """The trigger is a higher `--memory-limit`, under which the client no longer halves the slice."""
     frame = build_frame()
@@ -40,7 +39,7 @@ def test_reread_is_refused_after_restart(memory_limit):
         check_reread_is_refused(client, frame)
 
 
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=OPEN_BUG), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_reread_is_refused_in_other_encoding(cluster, has_trigger):
     """The trigger is a decoded dictionary, which has the same fingerprint and needs more slices."""
     frame = build_frame().slice(0, 100_000)
@@ -49,3 +48,11 @@ def test_reread_is_refused_in_other_encoding(cluster, has_trigger):
         if has_trigger:
             frame = frame.set_column(0, "user_id", frame["user_id"].cast(pa.string()))
         check_reread_is_refused(client, frame)
+
+
+def test_unchanged_reading_adds_nothing_in_other_slices(cluster):
+    frame = build_frame().slice(0, 100_000)
+    with Client(cluster.urls) as client:
+        client.load("ads", frame, date_order="dmy")
+        frame = frame.set_column(0, "user_id", frame["user_id"].cast(pa.string()))
+        assert client.load("ads", frame, date_order="dmy").inserted_count == 0

@@ -78,6 +78,13 @@ pub struct FramePosition {
     first_row: u64,
 }
 
+impl FramePosition {
+    /// Returns the source of the rows of the whole frame.
+    pub fn compute_source_id(&self) -> SourceId {
+        SourceId::from_file_parts(&[b"frame", &self.fingerprint.to_le_bytes()])
+    }
+}
+
 impl FromStr for FramePosition {
     type Err = userseq_model::Error;
 
@@ -112,9 +119,9 @@ impl Body {
         let (hash, address) = (self.hash_bytes().to_le_bytes(), [part, slice_index].map(u32::to_le_bytes));
         let (mut source, mut position) = (SourceId::from_file_parts(&[b"slice", &hash, address.as_flattened()]), 0);
         let legacy_source = (frame.is_some() && scheme.legacy.is_some()).then_some(source);
-        if let Some(FramePosition { fingerprint, first_row }) = frame {
+        if let Some(frame @ FramePosition { fingerprint, first_row }) = frame {
             let (slice_source, mut first_position) = (source, 0);
-            let frame_source = SourceId::from_file_parts(&[b"frame", &fingerprint.to_le_bytes()]);
+            let frame_source = frame.compute_source_id();
             for EventBatch { event_ids, timestamps, .. } in &mut self.batches {
                 event_ids.take_occurrences();
                 event_ids.assign_missing(|row| match scheme.is_legacy(timestamps[row]) {
@@ -123,7 +130,7 @@ impl Body {
                 });
                 first_position += timestamps.len() as u64;
             }
-            // The history has a digest for each slice, under this name.
+            // Until the load commits, its history has a digest for each slice, under this name.
             let rows = [fingerprint, first_row, first_position].map(u64::to_le_bytes);
             source = SourceId::from_file_parts(&[b"frame rows", rows.as_flattened()]);
         }

@@ -80,6 +80,7 @@ impl Load {
     fn merge_part_histories(&self) -> WriteHistory {
         let mut history = WriteHistory::default();
         self.iter_part_histories().for_each(|part_history| history.merge(part_history));
+        history.join_frame_slices();
         history
     }
 }

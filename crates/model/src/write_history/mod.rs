@@ -60,6 +60,9 @@ pub struct WriteHistory {
     /// Only in a backup and its restore: whether a feed is running. Without it, one is if `live` has a row.
     #[serde(default)]
     pub has_running_feed: Option<bool>,
+    /// Only in an uncommitted load: the data frame of each of `files` that is a slice of one. See [`Self::join_frame_slices`].
+    #[serde(default)]
+    pub frames_by_slice: BTreeMap<SourceId, SourceId>,
 }
 
 /// Summarises the rows that were read from a file.
@@ -115,6 +118,7 @@ impl WriteHistory {
         self.live.merge(&other.live);
         other.id_scheme.iter().for_each(|scheme| self.id_scheme.get_or_insert_default().merge(scheme));
         self.files.extend(other.files.clone());
+        self.frames_by_slice.extend(&other.frames_by_slice);
         self.null_directories.extend(other.null_directories.clone());
         self.respelled_until = self.respelled_until.max(other.respelled_until);
         self.loaded_until = self.loaded_until.max(other.loaded_until);
@@ -125,6 +129,16 @@ impl WriteHistory {
         if !other.files.is_empty() {
             self.evict_files(false, MAX_FILE_COUNT);
             self.evict_files(true, MAX_BATCHED_FILE_COUNT);
+        }
+    }
+
+    /// Replaces the digests of the slices of each data frame by their sum, which does not depend on where the slices end.
+    /// The history must have each row of a frame once.
+    pub fn join_frame_slices(&mut self) {
+        for (slice, frame) in std::mem::take(&mut self.frames_by_slice) {
+            if let Some(digest) = self.files.remove(&slice) {
+                self.files.entry(frame).and_modify(|total| total.add(&digest)).or_insert(digest);
+            }
         }
     }
 

@@ -103,7 +103,7 @@ pub(super) async fn begin_load(
 /// slice that the loader has already sorted, as `crates/storage/README.md` describes.
 ///
 /// With `Userseq-Frame: FINGERPRINT-FIRST_ROW`, a 64-bit hash of a data frame's values and the index of the slice's first row
-/// in it identify the rows without an `event_id`, in place of the slice's bytes.
+/// in it identify the rows without an `event_id`, in place of the slice's bytes. One load must have all rows of the frame.
 #[utoipa::path(
     put,
     path = "/v1/datasets/{dataset}/loads/{load_id}/parts/{part}/attempts/{attempt}/slices/{index}",

@@ -61,7 +61,10 @@ impl WriteService {
             let legacy_source = body.assign_slice_ids((part, index), frame, &id_scheme);
             let mut history = PartHistory::from_batches(&body.batches, &key).finish();
             // A slice has at most one digest.
-            history.files.extend(legacy_source.zip(history.files.values().next().cloned()));
+            if let Some(((&source, digest), frame)) = history.files.first_key_value().zip(frame) {
+                history.frames_by_slice.insert(source, frame.compute_source_id());
+                history.files.extend(legacy_source.map(|source| (source, digest.clone())));
+            }
             Slice::from_load_batches(&body.batches).map(|slice| EncodedBody {
                 slice,
                 history,
