@@ -1,13 +1,16 @@
-# A file counts twice if `ingest` reads it with other values of the key while its load commits
+# A file counted twice if `ingest` read it with other values of the key while its load committed
 
-Found by a tester. Open; 0.5.0 has it too.
+**Found by** a tester. Release 0.5.0 has it too.
 
-**How it shows.** `load FILE` and `ingest FILE` run at once, with `--rename` options that give the key other values. Both succeed, and each row counts twice.
-One after the other, the second is refused. So is one of two concurrent loads, and of two concurrent `ingest`s.
+**How it showed.** `load FILE` and `ingest FILE` ran at once, with `--rename` options that give the key other values. Both succeeded, and each row counted twice.
+One after the other, the second was refused.
 
-**Cause.** `find_reason_for_load` looks for the file only in the committed history. Of a sealed load it compares only the kinds of ids, which are equal.
-The replicas have probed that load before the batch, and its commit does not compare files with those of later batches.
+**Cause.** `find_reason_for_load` looked for the file only in the committed history. Of a sealed load it compared only the kinds of ids, which are equal.
+The replicas had probed that load before the batch, and no digest showed its commit that the batch had read other ids.
 
-**Possible fix.** Send the file as a load if a sealed load has it and a row has only the key.
+**Fix.** The commit of the batch also looks for its files in the sealed loads, if a row has only the key. The commit of a load compares
+[the ids in the digests](bug-reread-key-beside-event-id.md), which covers rows that also have an `event_id`.
 
-**Test.** `checks/regressions/identity/test_ingest_beside_load_of_its_file.py`.
+**Cost.** Such an `ingest` waits for the load of its own file.
+
+**Test.** `identity/test_ingest_beside_load_of_its_file.py`.

@@ -13,9 +13,6 @@ ROW_COUNT = 100
 DELAYS = [0, 0.001, 0.002, 0.004, 0.006, 0.008, 0.012, 0.016, 0.024, 0.032, 0.05, 0.1]
 FIRST_OPTIONS = ["--rename=auction=auction_id", "--rename=request="]
 OTHER_OPTIONS = ["--rename=auction=", "--rename=request=auction_id"]
-OPEN_BUG = pytest.mark.xfail(
-    raises=pytest.fail.Exception, reason="A batch is not compared with the files of a load that is committing"
-)
 
 
 class SynchronizingProxy(TcpProxy):
@@ -38,7 +35,7 @@ class SynchronizingProxy(TcpProxy):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=OPEN_BUG), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_ingest_with_other_key_values_adds_nothing_beside_load(cluster, has_trigger):
     """Steps: load a small file in which every row has the key, and ingest it with a `--rename` that gives the key other values.
 

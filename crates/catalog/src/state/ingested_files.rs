@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use userseq_model::query::UNBOUNDED_RANGE;
-use userseq_model::{Coverage, FileDigests, IdKind, MAX_LATENESS};
+use userseq_model::{Coverage, FileDigests, IdKind, MAX_LATENESS, WriteHistory};
 
 use super::{CatalogState, Dataset, Load, LoadStatus};
 
@@ -22,22 +22,23 @@ impl CatalogState {
         if !coverage.has_common_id() {
             return Some("its rows have no common id");
         }
-        if history.find_changed_file(files).is_some() {
+        if history.find_changed_file(files).or(history.find_file_with_other_ids(files)).is_some() {
             return Some("a file was read as other events before");
         }
-        // A digest omits the key, so only the generated ids show a reading with other values of it.
-        if coverage.has_kind(IdKind::Key) && files.keys().any(|source| history.files.contains_key(source)) {
+        // The replicas may have probed such a load already. They compare a load that is sealed later with this batch.
+        let is_sealed = |load: &&Arc<Load>| load.dataset_id == dataset.id && load.status == LoadStatus::Sealed;
+        let iter_sealed_loads = || self.loads.values().filter(is_sealed);
+        let has_file = |writes: &Arc<WriteHistory>| files.keys().any(|source| writes.files.contains_key(source));
+        // A digest from before the key's declaration omits its values, so only the generated ids show a reading with others.
+        if coverage.has_kind(IdKind::Key)
+            && (has_file(&history) || iter_sealed_loads().flat_map(|load| load.iter_part_histories()).any(has_file))
+        {
             return Some("a file may have been read with other values of the key before");
         }
         // Even with `append`, a load compares the generated id of a row that has the key.
         let is_exempt = |append: bool| append && !coverage.has_kind(IdKind::Key);
-        // The replicas may have probed such a load already. They compare a load that is sealed later with this batch.
-        let is_probed = |load: &&Arc<Load>| {
-            load.dataset_id == dataset.id
-                && load.status == LoadStatus::Sealed
-                && !is_exempt(load.append.unwrap_or(dataset.identity.append))
-        };
-        let mut probed_parts = self.loads.values().filter(is_probed).flat_map(|load| load.iter_part_histories());
+        let is_probed = |load: &&Arc<Load>| !is_exempt(load.append.unwrap_or(dataset.identity.append));
+        let mut probed_parts = iter_sealed_loads().filter(is_probed).flat_map(|load| load.iter_part_histories());
         if probed_parts.any(|part| part.loaded.may_lack_common_id(coverage)) {
             return Some("a load that is committing may have its events under other ids");
         }

@@ -131,8 +131,15 @@ impl CatalogState {
             // A generated id is a rank among the ties that were read, so another reading may give it to another row.
             let may_overwrite = check.replaces_events && load_history.loaded.has_generated_ids();
             if may_overwrite || !check.allows_reread {
-                return Err(create_reread_error(&dataset.name, &digest.range, may_overwrite));
+                let change = "rejected other rows or gave them other users, timestamps or event types";
+                return Err(create_reread_error(&dataset.name, change, &digest.range, may_overwrite));
             }
+        }
+        if !(check.allows_reread || check.adds_no_events)
+            && let Some(digest) = history.find_file_with_other_ids(&load_history.files)
+        {
+            let change = "gave its rows other event ids or other values of the key, so they may count twice";
+            return Err(create_reread_error(&dataset.name, change, &digest.range, false));
         }
         if dataset.identity.append || replacement.is_some() || check.adds_no_events {
             return Ok(());
@@ -352,8 +359,9 @@ impl CatalogState {
     }
 }
 
-/// Returns the refusal of a file whose earlier events lie in `range`. `may_overwrite` is whether they cannot be kept.
-fn create_reread_error(dataset: &str, range: &Range<Timestamp>, may_overwrite: bool) -> Error {
+/// Returns the refusal of a file whose earlier events lie in `range`. `change` says what the earlier settings did, and
+/// `may_overwrite` is whether those events cannot be kept.
+fn create_reread_error(dataset: &str, change: &str, range: &Range<Timestamp>, may_overwrite: bool) -> Error {
     let alternative = match may_overwrite {
         true => {
             "load only the rows that the dataset lacks: rows without an event_id could overwrite the events of other rows".to_owned()
@@ -361,9 +369,8 @@ fn create_reread_error(dataset: &str, range: &Range<Timestamp>, may_overwrite: b
         false => format!("keep them beside the new ones with {REREAD_OPTION}"),
     };
     let message = format!(
-        "a file of this load was loaded before with other settings, which rejected other rows or gave them other users, \
-         timestamps or event types. Its earlier events lie {}. Replace them with `userseq load {dataset} FILE \
-         --replace-from TIME --replace-to TIME`, or {alternative}",
+        "a file of this load was loaded before with other settings, which {change}. Its earlier events lie {}. Replace \
+         them with `userseq load {dataset} FILE --replace-from TIME --replace-to TIME`, or {alternative}",
         describe_range(range)
     );
     Error::new(ErrorCode::AmbiguousIdentity, message)

@@ -3,6 +3,7 @@
 //! Its size is bounded, and that of a dataset holds no user id, name or value.
 
 mod coverage;
+mod id_checksum;
 mod intervals;
 mod split;
 
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::coverage::{AmbiguousRows, Coverage, IdKind, hash_event_type};
+use self::id_checksum::IdChecksum;
 pub(crate) use self::intervals::TimeIntervals;
 use crate::{DeclaredKey, EventBatch, IdScheme, MICROS_PER_DAY, SourceId, Timestamp};
 
@@ -81,6 +83,9 @@ pub struct FileDigest {
     /// Whether the file lacks a column of the key, or was read before the dataset had one.
     #[serde(default)]
     pub lacks_key: bool,
+    /// Release 0.5.0 recorded none.
+    #[serde(default)]
+    id_checksum: Option<IdChecksum>,
 }
 
 impl FileDigest {
@@ -91,12 +96,19 @@ impl FileDigest {
             xxh3_64_with_seed(words.as_flattened(), type_hashes[batch.event_types.codes[row] as usize - 1])
         };
         let range = *batch.timestamps.iter().min()?..batch.timestamps.iter().max()? + 1;
-        let checksum = (0..batch.len()).map(hash_row).fold(0, u64::wrapping_add);
-        let lacks_key = may_lack_key_column(batch, key);
-        Some(Self { checksum, row_number_checksum: batch.row_number_checksum, range, is_batched: false, lacks_key })
+        let row_hashes = Vec::from_iter((0..batch.len()).map(hash_row));
+        Some(Self {
+            checksum: row_hashes.iter().copied().fold(0, u64::wrapping_add),
+            row_number_checksum: batch.row_number_checksum,
+            range,
+            is_batched: false,
+            lacks_key: may_lack_key_column(batch, key),
+            id_checksum: Some(IdChecksum::from_batch(batch, key, &row_hashes)),
+        })
     }
 
-    fn add(&mut self, Self { checksum, row_number_checksum, range, lacks_key, .. }: &Self) {
+    fn add(&mut self, Self { checksum, row_number_checksum, range, lacks_key, id_checksum, .. }: &Self) {
+        self.id_checksum = self.id_checksum.zip(*id_checksum).and_then(|(left, right)| left.combine(right));
         self.lacks_key &= lacks_key;
         self.row_number_checksum =
             self.row_number_checksum.into_iter().chain(*row_number_checksum).reduce(u64::wrapping_add);
@@ -108,6 +120,12 @@ impl FileDigest {
     fn differs_from(&self, other: &Self) -> bool {
         (self.checksum, &self.range) != (other.checksum, &other.range)
             || self.row_number_checksum.zip(other.row_number_checksum).is_some_and(|(left, right)| left != right)
+    }
+
+    /// Returns whether the two are known to be of other event ids, or of other values of the key.
+    fn has_other_ids(&self, other: &Self) -> bool {
+        let both_lack_key = self.lacks_key && other.lacks_key;
+        self.id_checksum.zip(other.id_checksum).is_some_and(|(left, right)| left.differs_from(right, both_lack_key))
     }
 }
 
@@ -177,6 +195,11 @@ impl WriteHistory {
     /// Returns the digest of one of `files` that was read as other rows, users, times or types before.
     pub fn find_changed_file(&self, files: &FileDigests) -> Option<&FileDigest> {
         files.iter().find_map(|(source, digest)| self.files.get(source).filter(|known| known.differs_from(digest)))
+    }
+
+    /// Returns the digest of one of `files` that was read with other event ids, or other values of the key, before.
+    pub fn find_file_with_other_ids(&self, files: &FileDigests) -> Option<&FileDigest> {
+        files.iter().find_map(|(source, digest)| self.files.get(source).filter(|known| known.has_other_ids(digest)))
     }
 
     /// Returns the `loaded_until` for a restored part that has the rows `restored`, if this is the history in its backup. The rows

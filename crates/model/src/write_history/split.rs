@@ -5,8 +5,8 @@ use std::mem::take;
 use super::WriteHistory;
 use crate::split_map;
 
-/// A file takes up to 170 bytes of JSON, and an event type 7 kB.
-const MAX_PIECE_FILE_COUNT: usize = 4_000;
+/// A file takes up to 250 bytes of JSON, and an event type 7 kB.
+const MAX_PIECE_FILE_COUNT: usize = 2_000;
 const MAX_PIECE_TYPE_COUNT: usize = 64;
 
 impl WriteHistory {

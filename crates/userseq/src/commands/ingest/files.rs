@@ -15,7 +15,7 @@ use crate::inputs::{extend_schema, parse_load_inputs, start_input_bar};
 use crate::upload::{Part, choose_concurrency, complete_load, read_id_scheme};
 
 /// The digests of this many files fit into a header of 8 KiB, which is the limit of common proxies.
-const MAX_BATCH_FILE_COUNT: usize = 40;
+const MAX_BATCH_FILE_COUNT: usize = 32;
 
 impl IngestArguments {
     pub(super) async fn send_files(&self, client: &Client, schema: Schema, options: &ReadOptions) -> Result<Summary> {
