@@ -7,5 +7,6 @@
 **Cause.** Generated ids hash the stored names, and the new dataset stores the current ones.
 
 **Why it is open.** The exported scheme needs a map to the stored names, which every function that hashes a row must apply. That was not built.
+A refusal is no smaller fix: the new dataset cannot tell a repeated batch from a new one, and refusing the export would stop every move of a dataset with a renamed property.
 
 **Test.** `identity/test_export_after_rename.py` (xfail).

@@ -9,5 +9,6 @@
 **Fix.** A client reads the scheme again before the first row without an id or key that it commits, after which the scheme is final. A consumer then decodes its messages again, and `ingest` stops. A load merges the schemes of all its files.
 
 **Still open.** The load can commit between that reading and the batch. To end that, a batch must name its scheme, so that the catalog can void it.
+The client generates the ids of standard input, so that needs a new header and a new field in the segment's command. It was not built.
 
 **Test.** `identity/test_scheme_of_export.py` (xfail for the batch in flight).

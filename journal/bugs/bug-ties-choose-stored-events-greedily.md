@@ -9,5 +9,6 @@ Seed 2526 showed that it needs no key: in both the file and the batch, only one 
 **Cause.** Equal rows choose first, although another row may match only that stored event.
 
 **Why it is open.** It needs a maximum matching, and its trigger is rare: both sides mix kinds of ids among the ties of one user, timestamp and type.
+Letting a row take any event that does not contradict it [was tried](../event-identity.md#repeated-live-rows), and doubled a simpler case. A refusal is impossible, since the batch is acknowledged before a replica compares it.
 
 **Test.** `identity/test_repeats_choose_greedily.py` (xfail).
