@@ -8,10 +8,6 @@ from support.harness import wait_until
 from support.manual_cluster import ManualCluster
 
 NODE_COUNT = 15
-OPEN_BUG = pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    reason="the node polls stale seeds until the override times out, and the client repeats it",
-)
 
 
 def list_users_after_override(seed_count):
@@ -48,7 +44,7 @@ def list_users_after_override(seed_count):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("seed_count", [pytest.param(NODE_COUNT, marks=OPEN_BUG), 3])
+@pytest.mark.parametrize("seed_count", [NODE_COUNT, 3])
 def test_override_repeats_erasure(seed_count):
     for _ in range(2):
         if (user_ids := list_users_after_override(seed_count)) != ["ben", "cai"]:
