@@ -6,4 +6,7 @@
 
 **Cause.** `BodyReservation::grow` admits a body above the free memory only as the sole one that is not tiny. A refused body neither waits nor holds later ones back.
 
+**Options,** rejected on paper. The batch reserves nearly the whole budget, so it must run alone. If a refused body holds later ones back, concurrent large batches or slices
+starve the feed instead. If refused bodies wait in order, they keep their share of the upload budget, and single events wait behind them.
+
 **Test.** `resources/test_large_batch_beside_feed.py`.

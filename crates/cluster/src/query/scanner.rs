@@ -206,8 +206,8 @@ impl Scanner {
         Ok(Aggregate { partial, ranges, cost })
     }
 
-    /// Like [`Self::run_engine`], but starts a scan that exceeds its budget again: with the large budget once that is
-    /// free, and then on one thread.
+    /// Like [`Self::run_engine`], but starts a scan again if it exceeds its budget, or if an analysis finds the memory
+    /// pool full: with the large budget once that is free, and then on one thread.
     async fn run_within_budget(
         &self,
         round: &Round,
@@ -226,7 +226,13 @@ impl Scanner {
             Some((large_budget, extension_permit))
         });
         let mut outcome = self.run_engine(round, listed, sources, control, slot).await;
-        if outcome.is_err() && was_slot_taken.load(Ordering::Relaxed) {
+        let is_pool_full = |outcome: &Result<_, ScanError>| {
+            round.work.as_analysis().is_some()
+                && matches!(outcome, Err(ScanError::Query(error)) if error.code == ErrorCode::Overloaded)
+        };
+        // The scan that holds the large budget is the likeliest to have filled the pool.
+        let awaits_large_scan = is_pool_full(&outcome) && large_permit.get().is_none();
+        if awaits_large_scan || (outcome.is_err() && was_slot_taken.load(Ordering::Relaxed)) {
             let permit = Arc::clone(&self.large_scan_slot).acquire_owned().await;
             large_permit.get_or_init(|| permit.expect("the semaphore is never closed"));
             outcome =
@@ -239,7 +245,7 @@ impl Scanner {
             self.context.config.thread_count > 1
                 || round.work.as_analysis().is_some_and(ScanRequest::has_derived_fields)
         };
-        if is_too_large && large_permit.get().is_some() && needs_less_memory() {
+        if (is_too_large || is_pool_full(&outcome)) && large_permit.get().is_some() && needs_less_memory() {
             let control = ScanControl::new(large_budget).with_sequential_tasks();
             outcome = self.run_engine(round, listed, sources, control, large_permit).await;
         }
