@@ -323,3 +323,11 @@ Testers who had written none of them read the tests that these commits changed.
 | The reference calls backward paths `open` while `to` is after `complete_until` (11b4a9ba). | Right on its own. | Such paths can still gain anchors. The documented definition changed with it. |
 | `sql_check` skips a mismatch if PostgreSQL gives our rows without sorts. | Slightly looser. | With a row removed from our answers, 95 of 95 still counted as wrong. |
 | Its `are_equal` gave a decimal beside an integer a tolerance. | No. | That comparison is exact again. |
+
+## The slow query's snapshot
+
+**Not yet reviewed.**
+
+| change | as strict? | reason and outcome |
+|---|---|---|
+| `test_slow_query_returns_readable_snapshot` pauses the node's scan thread, instead of starving an attribution over 16 million events by short queries. | Its author thinks so. | The query had become too fast to outlast the retention, so the test failed without reaching its case. It now waits until the preceding snapshot has been expired for 10 s. It keeps the default settings, the feed, the newer queries and every assertion, but those queries now wait too, and the scan is small. It also requires the right count, and that the query was not restarted at a newer snapshot. It is `extended` instead of `slow`. |

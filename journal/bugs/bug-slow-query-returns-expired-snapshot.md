@@ -9,4 +9,5 @@ snapshot renews nothing, or a series of them would delay a purge for good.
 
 **Cost.** A long query keeps its snapshot and all newer ones on disk until 75 s after its end.
 
-**Test.** `a_running_query_retains_its_snapshot` in `crates/cluster/tests/data_plane/snapshots.rs`.
+**Test.** `a_running_query_retains_its_snapshot` in `crates/cluster/tests/data_plane/snapshots.rs`, and
+`test_slow_query_returns_readable_snapshot` in `queries/test_snapshots.py`.

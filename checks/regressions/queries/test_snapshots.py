@@ -4,74 +4,75 @@ import json
 import threading
 import time
 import urllib.request
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 
 import pytest
 
 from support.harness import HTTP_OPENER, Cluster, wait_until
+from support.long_funnels import count_running_queries
+from support.paused_threads import pause_threads
 
 RETENTION_SECONDS = 75
-SHORT_QUERY_SECONDS = RETENTION_SECONDS + 10
-SHORT_QUERY = {"type": "count", "breakdown": ["campaign", "device"], "limit": 1, "cache": False}
 
 
-def feed_events(cluster, stop_event):
-    for batch_index in range(600):
-        body = f"user_id,timestamp,event_type,event_id\n1,2026-11-01T10:00:00Z,click,live-{batch_index}\n"
-        cluster.request("POST", "/v1/datasets/ads/events", body, {"Content-Type": "text/csv"})
-        if stop_event.wait(1):
-            return
+def commit_visible_event(cluster):
+    """Commit one event, and return the snapshot that has it. It needs no scan."""
+    sequence = commit_event(cluster, uuid.uuid4())
+    wait_until(lambda: get_published_snapshot(cluster) >= sequence, 60, f"snapshot {sequence}")
+    return sequence
 
 
-def run_short_queries(cluster, stop_event):
-    deadline = time.monotonic() + SHORT_QUERY_SECONDS
-    # The delay gives them newer snapshots than that of the long query.
-    stop_event.wait(2)
-    while time.monotonic() < deadline and not stop_event.is_set():
-        cluster.query("ads", SHORT_QUERY)
+def get_published_snapshot(cluster):
+    return cluster.request("GET", "/v1/cluster/snapshot")[1]["snapshot"]
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_slow_query_returns_readable_snapshot():
     """A slow query returns a readable snapshot.
 
-    Steps, on one node with default settings and no fault:
-    1. Load 16 million generated events, and send a small live batch every second.
-    2. Start one long query with `"timeout": "10m"`.
-    3. For 85 s, other clients run short queries, which are served first.
-    4. As soon as the long query is answered, send another query with its `snapshot`.
+    Steps, on one node with default settings:
+    1. Pause the node's scan thread, and start a query with `"timeout": "10m"`.
+    2. Send a small live batch every second. Four other clients start queries at newer snapshots.
+    3. Resume the thread once the snapshot before the query's has been expired for 10 s. Without a renewal, the
+       query's own would have expired too.
+    4. As soon as the query is answered, send another query with its `snapshot`.
     """
-    short_query_client_count = 4
-    long_query = {
-        "type": "attribution",
-        "conversion": {},
-        "touches": [{}],
-        "breakdown": ["campaign"],
-        "limit": 1,
-        "models": ["linear", "time_decay", "position_based", "shapley"],
-        "timeout": "10m",
-    }
-    with Cluster(node_count=1, thread_count=1) as cluster, ThreadPoolExecutor(short_query_client_count + 1) as executor:
-        input_directory = cluster.directory / "events"
-        for arguments in (["generate", input_directory, "--events", "16e6"], ["load", "ads", input_directory]):
-            process = cluster.run_command(*arguments)
-            assert process.returncode == 0, process.stderr
-        stop_event = threading.Event()
-        try:
-            executor.submit(feed_events, cluster, stop_event)
-            for _ in range(short_query_client_count):
-                executor.submit(run_short_queries, cluster, stop_event)
-            status, answer = cluster.query("ads", long_query, timeout=600)
-            assert status == 200, answer
-            status, reply = cluster.query("ads", {"type": "count", "snapshot": answer["snapshot"]})
-        finally:
-            stop_event.set()
+    newer_query_count = 4
+    slow_query = {"type": "attribution", "conversion": {}, "touches": [{}], "models": ["linear"], "timeout": "10m"}
+    with Cluster(node_count=1, thread_count=1) as cluster, ThreadPoolExecutor(newer_query_count + 1) as executor:
+
+        def start_query(query):
+            running_count = count_running_queries(cluster)
+            future = executor.submit(cluster.query, "ads", query, timeout=600)
+            wait_until(lambda: count_running_queries(cluster) > running_count, 60, "the start of the query")
+            return future
+
+        def commit_and_check_expiry():
+            commit_visible_event(cluster)
+            time.sleep(1)
+            return cluster.query("ads", {"type": "count", "snapshot": older_snapshot, "timeout": "1s"})[0] == 410
+
+        assert cluster.request("PUT", "/v1/datasets/ads", {})[0] == 200
+        older_snapshot, snapshot = commit_visible_event(cluster), commit_visible_event(cluster)
+        with pause_threads(cluster.pids[0], "scan-"):
+            slow_future = start_query(slow_query)
+            for index in range(newer_query_count):
+                commit_visible_event(cluster)
+                start_query({"type": "count", "limit": index + 1, "cache": False, "timeout": "10m"})
+            wait_until(commit_and_check_expiry, 300, f"the expiry of snapshot {older_snapshot}")
+            for _ in range(10):
+                assert commit_and_check_expiry()
+            assert not slow_future.done(), slow_future.result()
+        status, answer = slow_future.result()
+        assert status == 200, answer
+        status, reply = cluster.query("ads", {"type": "count", "snapshot": answer["snapshot"]})
         elapsed_seconds = answer["stats"]["elapsed_seconds"]
-        print(f"the long query returned snapshot {answer['snapshot']} after {elapsed_seconds:.0f} s")
         assert status != 410, f"the snapshot that a query returned after {elapsed_seconds:.0f} s has expired: {reply}"
-        assert status == 200, reply
-        assert elapsed_seconds > RETENTION_SECONDS, f"the long query took only {elapsed_seconds:.0f} s"
+        assert status == 200 and reply["rows"][0]["events"] == 2, reply
+        assert answer["snapshot"] == snapshot, f"the query began at snapshot {snapshot}, and was restarted: {answer}"
+        assert elapsed_seconds > RETENTION_SECONDS, f"the slow query took only {elapsed_seconds:.0f} s"
 
 
 def put_table(cluster, column):
