@@ -192,3 +192,52 @@ impl Throttle {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::future::{BoxFuture, join_all};
+    use userseq_runtime::{Host, JobPriority};
+
+    use super::*;
+
+    /// A host whose queries leave `transfer_share` to background transfers. It runs nothing.
+    struct LoadedHost {
+        transfer_share: f64,
+    }
+
+    impl Host for LoadedHost {
+        fn get_wall_time(&self) -> i64 {
+            0
+        }
+
+        fn generate_random(&self) -> u64 {
+            0
+        }
+
+        fn spawn_task(&self, _: BoxFuture<'static, ()>) {}
+
+        fn spawn_blocking(&self, _: JobPriority, _: Box<dyn FnOnce() + Send>) {}
+
+        fn get_transfer_share(&self) -> f64 {
+            self.transfer_share
+        }
+    }
+
+    /// Returns the rate in MB/s at which concurrent copies are admitted under a `--repair-rate` of `limit_megabytes` MB/s.
+    async fn measure_rate(limit_megabytes: u64, thread_count: usize, transfer_share: f64) -> f64 {
+        let environment = Environment::new(Arc::new(LoadedHost { transfer_share }));
+        let throttle = Throttle::with_rate(environment, limit_megabytes * 1_000_000, thread_count);
+        let start_time = Instant::now();
+        // The first chunk is admitted at once, so the last one waits for 10,000 MB.
+        join_all((0..=100).map(|_| throttle.wait_for_budget(100_000_000))).await;
+        (10_000.0 / start_time.elapsed().as_secs_f64()).round()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn copies_beside_queries_are_limited_for_each_scan_thread() {
+        assert_eq!(measure_rate(1000, 1, 1.0).await, 1000.0, "without queries, only the configured rate applies");
+        assert_eq!(measure_rate(1000, 1, 0.8).await, 20.0);
+        assert_eq!(measure_rate(1000, 8, 0.1).await, 20.0);
+        assert_eq!(measure_rate(100, 8, 0.5).await, 50.0, "the configured rate is below the limit of 8 threads");
+    }
+}

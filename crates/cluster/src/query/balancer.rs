@@ -222,9 +222,11 @@ fn get_rank(state: &CatalogState, node_id: NodeId) -> Rank {
 
 #[cfg(test)]
 mod tests {
-    use userseq_catalog::Partition;
+    use userseq_catalog::{BootId, Lifecycle, Member, Partition};
+    use userseq_runtime::Peer;
 
     use super::*;
+    use crate::query::protocol::ScanRecord;
 
     #[test]
     fn a_cold_node_is_idle_only_while_its_peers_are_warm() {
@@ -252,5 +254,69 @@ mod tests {
         assert_eq!(balancer.list_cold_nodes(), [NodeId(2)].into());
         tokio::time::sleep(WARM_UP_REPORT_LIFETIME).await;
         assert!(balancer.list_cold_nodes().is_empty());
+    }
+
+    /// Returns a cluster of the nodes 0 to 2, each of which stores all users.
+    fn create_state() -> CatalogState {
+        let (mut state, node_ids) = (CatalogState::default(), [0, 1, 2].map(NodeId));
+        for id in node_ids {
+            let member = Member {
+                peer: Peer { id, address: format!("host{}:1", id.0) },
+                zone: format!("zone{}", id.0),
+                machine: format!("host{}", id.0),
+                boot_id: BootId(1),
+                join_order: id.0,
+                down_since: None,
+                lifecycle: Lifecycle::Active,
+            };
+            state.members.insert(id, member);
+        }
+        let create_partition =
+            |range| Partition { range, replicas: node_ids.into(), incoming: Vec::new(), group_index: 0 };
+        let partitions = HashRange::FULL.split(8).map(create_partition).collect();
+        state.placement = Arc::new(Placement { partitions, ..Placement::default() });
+        state
+    }
+
+    fn set_down(state: &mut CatalogState, node_id: NodeId, is_down: bool) {
+        state.members[&node_id].down_since = is_down.then_some(Duration::ZERO);
+        state.member_version += 1;
+    }
+
+    /// Returns the percentage of the users that `node_id` scans, once all nodes have cached all users.
+    async fn measure_share(balancer: &Balancer, state: &CatalogState, node_id: NodeId) -> f64 {
+        let warm_ranges = state.members.keys().map(|node_id| (*node_id, vec![HashRange::FULL])).collect();
+        balancer.add_report(ScanReport { speeds: None, warm_ranges });
+        tokio::time::sleep(REFRESH_INTERVAL).await;
+        let assignment = balancer.get_divided_shares(state);
+        let own_shares = assignment.shares.iter().filter(|share| share.node_id == node_id);
+        100.0 * own_shares.map(|share| share.sum_widths() as f64).sum::<f64>() / HashRange::FULL.width() as f64
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_bypassed_node_regains_its_share_when_it_returns_from_being_down() {
+        let (balancer, mut state, paused_id) = (Balancer::default(), create_state(), NodeId(2));
+        let create_record = |number| ScanRecord {
+            share: Share::new(NodeId(number), vec![HashRange::FULL]),
+            busy_seconds: 0.1,
+            wait_seconds: 0.0,
+            warm_ranges: None,
+        };
+        for _ in 0..40 {
+            let speeds = SpeedSample::new(&[0, 1].map(create_record), &[paused_id]);
+            balancer.add_report(ScanReport { speeds, warm_ranges: Vec::new() });
+        }
+        let percentage = measure_share(&balancer, &state, paused_id).await;
+        assert!(percentage < 10.0, "the bypassed node scans {percentage}%");
+
+        state.member_version += 1;
+        let percentage = measure_share(&balancer, &state, paused_id).await;
+        assert!(percentage < 10.0, "after a change of another member, the bypassed node scans {percentage}%");
+
+        set_down(&mut state, paused_id, true);
+        assert_eq!(measure_share(&balancer, &state, paused_id).await, 0.0);
+        set_down(&mut state, paused_id, false);
+        let percentage = measure_share(&balancer, &state, paused_id).await;
+        assert!(percentage > 30.0, "the returned node scans {percentage}%, expected a third");
     }
 }
