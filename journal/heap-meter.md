@@ -44,3 +44,22 @@ after a restart the heap is smaller, and the columns fitted already. `measure_me
 - About 500 MB of the resident 2,060 are no live allocation. Purging at once returned 360 MB, and cost half as much CPU again. Without huge pages, 150 MB returned for a third
   more CPU. The allocator rounds a column of over 80 KB up to a multiple of 64 KB, so an arena for columns should gain about 150 MB. Not built.
 - **Projections do not pay for the misses that they cause.** With 667 events per user they now fit beside the columns. Logs with 20 events per user, where they did not, were not measured again.
+
+## What an overloaded node holds
+
+Optimized nodes on a machine with a load average of 120 to 230. The live heap is from `MIMALLOC_PROFILE=p.heap MIMALLOC_PROFILE_TIME_INTERVAL=3`, which adds memory of its own. The pages are
+from the allocator's descriptors, read from nodes without the profiler. *Overload* is the [test with 200 clients](../checks/regressions/resources/test_mixed_load_under_small_limit.py) under 400 MB.
+*Soak* is the fifth minute of three one-thread nodes under 500 MB, with 30 million events, 60 query clients, the promise check's feed and a dead fourth node.
+
+| MB | overload | soak |
+|---|--:|--:|
+| Anonymous memory | 689 | 695 |
+| **Pages that belong to one of the 75 to 90 threads** | **313** | **441** |
+| of that, pages without any live block | 73 | 129 |
+| of that, free space in the other pages | 137 | 155 |
+| Shared pages, nearly all live | 206 | 217 |
+| Live heap | 210 to 390 | 285 |
+| Its largest parts | runs in memory 70 to 95, columns 50, scans 45, run footers 25 to 30, bodies 25 to 35 | columns 70, Raft log 60, projections 37, derived columns 28, user links 16, footers 12 |
+
+So the largest holder is the allocator. Each thread owns pages of every size class, only it can allocate from them, and only it notices that other threads have freed their blocks. The threads of
+the blocking pools take jobs in turn, so under load none is idle for the 10 s after which it exits, and `mi_collect` in the governor reaches only the governor's pages.
