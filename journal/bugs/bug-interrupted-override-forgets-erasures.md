@@ -12,3 +12,5 @@ new membership. Fencing, the choice of the survivor and the quorum are unchanged
 **Cost.** One more command. The record has all erasures above the log floor, also those that the surviving log has.
 
 **Test.** `test_override_on_slow_disk_repeats_erasure`.
+
+**Second case.** An independent model test of the core reached it on healthy disks. With 15 `--join` addresses the coordinator polled stale seeds until its request timed out, and the command repeated it on its next URL. The same fix covers it: `deletion/test_override_with_five_voters.py`.

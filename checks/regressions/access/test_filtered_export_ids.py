@@ -4,10 +4,9 @@ import pytest
 
 from support.secured_cluster import SecuredCluster
 
-XFAIL = pytest.mark.xfail(raises=pytest.fail.Exception, reason="the export lacks _generated_id")
 
 
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=XFAIL), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_daily_exports_count_each_event_once(has_trigger):
     """The trigger is the row filter, which every event passes. Each day's export is loaded into the dataset `copy`."""
     with SecuredCluster(1) as cluster:

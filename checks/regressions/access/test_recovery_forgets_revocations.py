@@ -34,12 +34,13 @@ def test_revoked_token_cannot_read_restored_dataset(keeps_secret):
             if not keeps_secret:
                 environment = {"USERSEQ_TOKEN": cluster.create_token("operator", "admin")}
             result = cluster.run_checked_command("restore", "ads", source.directory / "backup", environment=environment)
-            if "revo" not in result.stderr and run_query(cluster, revoked_token).returncode == 0:
-                pytest.fail(f"the revoked token reads the dataset, and the restore printed only {result.stderr!r}")
+            assert "revocations" in result.stderr
+            if run_query(cluster, revoked_token).returncode == 0:
+                pytest.fail("the revoked token reads the restored dataset")
 
 
 @pytest.mark.extended
-@pytest.mark.parametrize("is_survivor_behind", [mark_open_bug(True, "An override repeats only erasures"), False])
+@pytest.mark.parametrize("is_survivor_behind", [True, False])
 def test_override_keeps_revocation_that_running_node_has_seen(is_survivor_behind):
     """Steps, on four nodes: kill a voter, revoke a token, and kill the other two voters once the fourth node refuses it.
     Start the first, and override the quorum. Without the trigger, the revocation precedes the first kill.
@@ -74,7 +75,7 @@ def test_override_keeps_revocation_that_running_node_has_seen(is_survivor_behind
         wait_until(lambda: run_query(cluster, token).returncode == 0, 60, "an answer")
         time.sleep(5)
         statuses = [get_status(index) for index in (survivor, non_voter)]
-        if 200 in statuses and "revo" not in result.stderr:
+        if statuses != [401, 401]:
             pytest.fail(f"the revoked token gets {statuses}, and the override printed only {result.stderr!r}")
 
 

@@ -7,10 +7,9 @@ import pytest
 
 from support.manual_cluster import ManualCluster
 
-OPEN_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="The check compares sequences of two histories")
 
 
-@pytest.mark.parametrize("lost_batch_count", [pytest.param(50, marks=OPEN_BUG), 0])
+@pytest.mark.parametrize("lost_batch_count", [50, 0])
 def test_restore_refuses_backup_from_before_override_and_erasure(lost_batch_count):
     """Steps: kill one of three voters, commit `lost_batch_count` batches, and take a backup. Lose the other two voters,
     and override the quorum with the first. Erase a user, and restore the backup to regain the lost batches.

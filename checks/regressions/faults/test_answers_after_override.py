@@ -9,7 +9,6 @@ from support.manual_cluster import ManualCluster
 
 NODE_COUNT = 15
 USER_COUNT = 1000
-OPEN_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="a scan names its sequence, but not its history")
 
 
 def send_batch(cluster, event_type, index):
@@ -50,7 +49,7 @@ def check_answers_after_override(is_survivor_behind):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("is_survivor_behind", [pytest.param(True, marks=OPEN_BUG), False])
+@pytest.mark.parametrize("is_survivor_behind", [True, False])
 def test_answer_after_override_reads_one_history(is_survivor_behind):
     for _ in range(3):
         check_answers_after_override(is_survivor_behind)

@@ -12,9 +12,6 @@ from support.tcp_proxy import TcpProxy
 EVENT_COUNT = 1000
 DAY_START = 1_790_035_200
 RANGE_OPTIONS = ["--replace-from", "2026-09-22", "--replace-to", "2026-09-23", "--yes"]
-OPEN_BUG = pytest.mark.xfail(
-    raises=pytest.fail.Exception, reason="a commit does not name the parts that its loader has finished"
-)
 
 
 class CallbackProxy(TcpProxy):
@@ -73,7 +70,7 @@ def count_events(cluster, dataset_name):
 
 
 @pytest.mark.extended
-@pytest.mark.parametrize("is_survivor_behind", [pytest.param(True, marks=OPEN_BUG), False])
+@pytest.mark.parametrize("is_survivor_behind", [True, False])
 def test_replacement_across_override_keeps_old_or_new_events(is_survivor_behind):
     with ManualCluster(3) as cluster:
         cluster.start_first_nodes(3)
@@ -85,7 +82,7 @@ def test_replacement_across_override_keeps_old_or_new_events(is_survivor_behind)
 
 
 @pytest.mark.extended
-@pytest.mark.parametrize("is_survivor_behind", [pytest.param(True, marks=OPEN_BUG), False])
+@pytest.mark.parametrize("is_survivor_behind", [True, False])
 def test_restore_across_override_commits_all_or_fails(is_survivor_behind):
     with ManualCluster(3) as cluster:
         cluster.start_first_nodes(3)

@@ -5,10 +5,8 @@ import pytest
 from support.harness import Cluster
 from support.s3_server import BUCKET_URL, S3Server
 
-XFAIL = pytest.mark.xfail(raises=pytest.fail.Exception, reason="keys are sorted whole, and `-` precedes `/`")
 
-
-@pytest.mark.parametrize("second_name", [pytest.param("events-late", marks=XFAIL), "events_late"])
+@pytest.mark.parametrize("second_name", ["events-late", "events_late"])
 def test_prefix_keeps_same_row_as_directory(second_name):
     """The trigger is a name that extends another with a character that sorts before `/`."""
     with S3Server() as server, Cluster(1, ["--allow-location", BUCKET_URL]) as cluster:

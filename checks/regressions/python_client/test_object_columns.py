@@ -12,11 +12,7 @@ import userseq
 REFUSALS = (TypeError, ValueError, userseq.RequestError)
 
 
-def mark_open_bug(reason):
-    return pytest.param(True, marks=pytest.mark.xfail(raises=pytest.fail.Exception, reason=reason))
-
-
-@pytest.mark.parametrize("has_trigger", [mark_open_bug("Polars exports the addresses of objects"), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 @pytest.mark.parametrize("method_name", ["load", "ingest"])
 def test_polars_frame_keeps_uuids(cluster, method_name, has_trigger):
     """The trigger is a `UUID` in place of its text, for which Polars infers the type `Object`."""
@@ -30,7 +26,7 @@ def test_polars_frame_keeps_uuids(cluster, method_name, has_trigger):
             pytest.fail(f"users: expected only {UUID(int=7)}, actual {stored_ids}")
 
 
-@pytest.mark.parametrize("has_trigger", [mark_open_bug("pyarrow converts all values to the first one's type"), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_pandas_frame_keeps_times_after_date(cluster, has_trigger):
     """The trigger is a first part whose timestamps are dates, so that `concat` returns a column of objects."""
     days = [date(2026, 11, 1) if has_trigger else datetime(2026, 11, 1)]

@@ -5,7 +5,6 @@ import pyarrow.compute as pc
 import pytest
 import userseq
 
-XFAIL = pytest.mark.xfail(raises=pytest.fail.Exception, reason="Table.cast loses the offset of such a column")
 USER_IDS = ["ana", "ben", "cho", "dan"]
 CAMPAIGNS = ["spring", "spring", "summer", "summer"]
 
@@ -15,7 +14,7 @@ def create_table(column, is_chunked):
     return pa.table({"user_id": user_ids, "timestamp": ["2026-11-01"] * 4, "event_type": ["click"] * 4, "ad": column})
 
 
-@pytest.mark.parametrize("layout", [pytest.param("chunked", marks=XFAIL), pytest.param("sliced", marks=XFAIL), "whole"])
+@pytest.mark.parametrize("layout", ["chunked", "sliced", "whole"])
 def test_run_end_encoded_column_keeps_values(cluster, layout):
     table = create_table(pc.run_end_encode(pa.array(CAMPAIGNS)), is_chunked=layout == "chunked")
     with userseq.Client(cluster.urls) as client:
@@ -25,7 +24,7 @@ def test_run_end_encoded_column_keeps_values(cluster, layout):
         pytest.fail(f"campaign of dan: expected 'summer', actual {campaign!r}")
 
 
-@pytest.mark.parametrize("is_chunked", [pytest.param(True, marks=XFAIL), False])
+@pytest.mark.parametrize("is_chunked", [True, False])
 def test_struct_with_null_member_loads(cluster, is_chunked):
     table = create_table(pa.array([{"campaign": name, "coupon": None} for name in CAMPAIGNS]), is_chunked)
     with userseq.Client(cluster.urls) as client:

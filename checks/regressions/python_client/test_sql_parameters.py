@@ -12,10 +12,6 @@ import userseq
 EVENTS_CSV = "user_id,timestamp,event_type,event_id,cents\nana,2026-11-01,purchase,1,1999\n"
 
 
-def mark_open_bug(value, reason):
-    return pytest.param(value, marks=pytest.mark.xfail(raises=pytest.fail.Exception, reason=reason))
-
-
 @pytest.fixture
 def client(cluster):
     cluster.run_checked_command("load", "ads", cluster.write_file("events.csv", EVENTS_CSV))
@@ -23,7 +19,7 @@ def client(cluster):
         yield client
 
 
-@pytest.mark.parametrize("divisor", [mark_open_bug(Decimal(100), "it is sent as an integer"), Decimal("100.0"), 100.0])
+@pytest.mark.parametrize("divisor", [Decimal(100), Decimal("100.0"), 100.0])
 def test_division_by_decimal_keeps_fraction(client, divisor):
     """The trigger is a `Decimal` without places. With psycopg, it gives 19.99."""
     quotient = client.sql("SELECT cents / $1 FROM ads", [divisor])[0][0].as_py()
@@ -34,8 +30,8 @@ def test_division_by_decimal_keeps_fraction(client, divisor):
 @pytest.mark.parametrize(
     "parameters",
     [
-        mark_open_bug("ana", "a string is split into its characters, and unused parameters are ignored"),
-        mark_open_bug({"user_id": "ana"}, "a mapping is replaced by its keys"),
+        "ana",
+        {"user_id": "ana"},
         ["ana"],
     ],
 )
@@ -47,7 +43,7 @@ def test_parameters_are_used_or_refused(client, parameters):
             pytest.fail(f"events for the parameters {parameters!r}: expected 1 or an error, actual {event_count}")
 
 
-@pytest.mark.parametrize("zone", [mark_open_bug(ZoneInfo("Asia/Tokyo"), "a datetime is sent as untyped text"), UTC])
+@pytest.mark.parametrize("zone", [ZoneInfo("Asia/Tokyo"), UTC])
 def test_equal_datetimes_select_equal_rows(client, zone):
     """The trigger is the same instant in another zone, whose offset is dropped beside a `timestamp` without one."""
     start = datetime(2026, 10, 31, 20, tzinfo=UTC).astimezone(zone)

@@ -7,11 +7,11 @@ import pytest
 
 from support.sql_oracle import connect
 
-XFAIL = pytest.mark.xfail(raises=pytest.fail.Exception, reason="ROLLBACK only closes cursors")
+XFAIL = pytest.mark.xfail(raises=pytest.fail.Exception, reason="a change of a view commits at once")
 EVENTS_CSV = "user_id,timestamp,event_type,event_id\nana,2026-11-01T23:00:00Z,click,1\n"
 
 
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=XFAIL), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_rollback_restores_time_zone(cluster, has_trigger):
     """The trigger is `ROLLBACK` in place of `RESET ALL`. It is all that the pool of SQLAlchemy sends between borrowers."""
     cluster.run_checked_command("load", "ads", cluster.write_file("events.csv", EVENTS_CSV))
@@ -39,3 +39,18 @@ def test_failed_transaction_keeps_view(cluster, has_trigger):
         connection.execute("DROP VIEW IF EXISTS clicks")
     if rows != [("ana",)]:
         pytest.fail(f"rows of the view after ROLLBACK: expected [('ana',)], actual {rows}")
+
+
+@pytest.mark.parametrize(
+    ("statements", "expected_zone"),
+    [
+        ("BEGIN; SET timezone = 'Asia/Tokyo'; COMMIT; ROLLBACK", "Asia/Tokyo"),
+        ("SET timezone = 'Asia/Tokyo'; BEGIN; RESET ALL; BEGIN; ROLLBACK", "Asia/Tokyo"),
+        ("BEGIN; SET timezone = 'Asia/Tokyo'; ROLLBACK", "UTC"),
+    ],
+)
+def test_client_is_told_zone_after_transaction(cluster, statements, expected_zone):
+    with connect(cluster) as connection:
+        connection.execute(statements)
+        assert connection.info.parameter_status("TimeZone") == expected_zone
+        assert connection.execute("SHOW timezone").fetchone() == (expected_zone,)

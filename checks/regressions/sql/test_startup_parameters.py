@@ -5,8 +5,6 @@ import asyncio
 import asyncpg
 import pytest
 
-XFAIL = pytest.mark.xfail(raises=pytest.fail.Exception, reason="of the startup parameters, only timezone is read")
-
 
 def load_event(cluster, user_id):
     path = cluster.write_file("events.csv", f"user_id,timestamp,event_type,event_id\n{user_id},2026-11-01,click,1\n")
@@ -25,7 +23,7 @@ def fetch_value(cluster, settings, sql):
     return asyncio.run(run_statement())
 
 
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=XFAIL), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_connection_reads_snapshot_of_its_settings(cluster, has_trigger):
     """The trigger is a startup parameter of its own, as asyncpg sends `server_settings`, in place of `options`."""
     load_event(cluster, "ana")
@@ -36,7 +34,6 @@ def test_connection_reads_snapshot_of_its_settings(cluster, has_trigger):
         pytest.fail(f"events of snapshot {snapshot}: expected 1, actual {event_count}")
 
 
-@XFAIL
 @pytest.mark.parametrize(("name", "value"), [("min_snapshot", "0"), ("statement_timeout", "5s")])
 def test_connection_has_variable_of_its_settings(cluster, name, value):
     if (actual_value := fetch_value(cluster, {name: value}, f"SHOW {name}")) != value:

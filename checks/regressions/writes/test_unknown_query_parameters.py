@@ -2,7 +2,6 @@
 
 import pytest
 
-XFAIL = pytest.mark.xfail(raises=pytest.fail.Exception, reason="writes ignore unknown query parameters")
 EVENTS_CSV = "user_id,timestamp,event_type,event_id\nana,2026-11-01 10:00,click,1\n"
 
 
@@ -11,7 +10,6 @@ def query_events(cluster, sequence):
     return [timestamp for [timestamp] in cluster.request("POST", "/v1/sql", body)[1]["rows"]]
 
 
-@XFAIL
 def test_batch_applies_or_refuses_time_zone(cluster):
     """The parse settings are query parameters named like their options, but `--timezone` is none of them."""
     assert cluster.request("PUT", "/v1/datasets/ads", {"properties": {}})[0] == 200
@@ -21,7 +19,6 @@ def test_batch_applies_or_refuses_time_zone(cluster):
         pytest.fail(f"{path}: expected status 400 or 01:00 UTC, actual {timestamps}")
 
 
-@XFAIL
 def test_deletion_refuses_dry_run(cluster):
     cluster.run_checked_command("load", "ads", cluster.write_file("events.csv", EVENTS_CSV))
     path = "/v1/datasets/ads/deletions?dry_run=true"

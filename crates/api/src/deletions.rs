@@ -105,7 +105,7 @@ pub struct DeletionList {
 /// The last erasure of users under one dataset name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct LastErasure {
-    /// The cluster whose commits `sequence` counts.
+    /// The cluster whose commits `sequence` counts, with a suffix that each override of its quorum changes.
     pub cluster_id: String,
     /// The commit of the erasure, or null if there has been none.
     pub sequence: Option<u64>,

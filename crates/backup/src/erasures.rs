@@ -20,7 +20,9 @@ pub(crate) async fn check_no_later_erasure(client: &Client, dataset: &str, plan:
         if let Some(sequence) = sequence.filter(|sequence| !is_same_cluster || *sequence > plan.snapshot) {
             let reason = match is_same_cluster {
                 true => format!("after snapshot {} of the backup", plan.snapshot),
-                false => "and the backup is from another cluster or a release before 0.6.0".to_owned(),
+                false => {
+                    "and the backup is from another cluster, or precedes a quorum override or release 0.6.0".to_owned()
+                }
             };
             return Err(BackupError::Refused(format!(
                 "commit {sequence} erased users from dataset {name:?}, {reason}, so the restore may bring them back; \

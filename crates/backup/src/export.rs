@@ -72,7 +72,7 @@ pub async fn export_snapshot(
 async fn has_generated_ids(client: &Client, dataset: &str) -> Result<bool> {
     match client.get_write_history(dataset).await {
         // A token with a row filter cannot read it.
-        Err(error) if error.code() == Some(userseq_model::ErrorCode::Forbidden) => Ok(false),
+        Err(error) if error.code() == Some(userseq_model::ErrorCode::Forbidden) => Ok(true),
         history => Ok(history.map(|it| it.loaded.has_generated_ids() || it.live.has_generated_ids())?),
     }
 }

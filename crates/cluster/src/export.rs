@@ -42,6 +42,8 @@ pub enum ExportContent {
 struct ReadPage {
     dataset_id: DatasetId,
     sequence: Sequence,
+    /// The history that `sequence` belongs to.
+    override_id: u64,
     start: ReadPosition,
     last_hash: u64,
     selection: Option<Arc<EventSelection>>,
@@ -81,9 +83,12 @@ struct PageServer {
 
 impl PageServer {
     async fn read_page(self: Arc<Self>, request: ReadPage) -> Result<(Option<ReadPosition>, PinnedFileSet)> {
-        let ReadPage { dataset_id, sequence, start, last_hash, selection, content, mut limits } = request;
+        let ReadPage { dataset_id, sequence, override_id, start, last_hash, selection, content, mut limits } = request;
         let (range, settings) = (HashRange::new(start.get_hash(), last_hash), self.context.settings());
+        let check_history = || self.context.catalog.get_state().check_override_id(override_id);
+        check_history()?;
         let snapshots = self.replicas.get_snapshots(dataset_id, range, sequence, settings.rpc_timeout).await;
+        check_history()?;
         let snapshots = snapshots.map_err(|refusal| {
             let code =
                 if refusal == Refusal::Expired { ErrorCode::SnapshotExpired } else { ErrorCode::PartitionUnavailable };
@@ -147,6 +152,7 @@ impl Export {
         (selection, content): (Option<EventSelection>, ExportContent),
     ) -> Self {
         let reader = Arc::new(PageReader {
+            override_id: context.catalog.get_state().get_override_id(),
             context,
             dataset,
             sequence,
@@ -221,6 +227,7 @@ struct PageReader {
     context: Arc<Context>,
     dataset: Arc<Dataset>,
     sequence: Sequence,
+    override_id: u64,
     last_hash: u64,
     selection: Option<Arc<EventSelection>>,
     content: ExportContent,
@@ -264,8 +271,8 @@ impl PageReader {
             property_count: self.dataset.schema.properties.len(),
         };
         let (dataset_id, sequence, selection) = (self.dataset.id, self.sequence, self.selection.clone());
-        let request =
-            ReadPage { dataset_id, sequence, start, last_hash, selection, content: self.content.clone(), limits };
+        let (override_id, content) = (self.override_id, self.content.clone());
+        let request = ReadPage { dataset_id, sequence, override_id, start, last_hash, selection, content, limits };
         let (next_position, file_set) =
             self.context.call(node_id, &request, self.context.settings().bulk_rpc_timeout).await?;
         let download = Download::new(&self.context, node_id, file_set);

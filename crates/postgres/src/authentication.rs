@@ -11,7 +11,7 @@ use pgwire::messages::startup::Authentication;
 use pgwire::messages::{PgWireBackendMessage, PgWireFrontendMessage};
 use userseq_model::{Error, ErrorCode, Principal};
 use userseq_service::AUDIT_TARGET;
-use userseq_sql::POSTGRES_VERSION;
+use userseq_sql::{POSTGRES_VERSION, is_effective_variable};
 
 use crate::Connection;
 use crate::errors::{FORBIDDEN_STATE, UNAUTHORIZED_STATE, convert_error};
@@ -58,8 +58,7 @@ impl StartupHandler for Connection {
         match message {
             PgWireFrontendMessage::Startup(startup) => {
                 auth::protocol_negotiation(client, &startup).await?;
-                for (name, value) in startup.parameters.iter().filter(|(name, _)| name.eq_ignore_ascii_case("timezone"))
-                {
+                for (name, value) in startup.parameters.iter().filter(|(name, _)| is_effective_variable(name)) {
                     self.session.set_variable(name, value).map_err(refuse_connection)?;
                 }
                 let options =

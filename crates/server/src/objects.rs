@@ -177,7 +177,8 @@ impl ObjectReader {
         let listing = listing
             .try_filter_map(async |object| check_object(&url, &object).map(|()| is_data(&object).then_some(object)));
         let mut objects: Vec<StoredObject> = listing.take(MAX_OBJECT_COUNT + 1).map_ok(describe).try_collect().await?;
-        objects.sort_by(|left, right| left.url.cmp(&right.url));
+        // By segment, as the files of a directory are sorted.
+        objects.sort_by(|left, right| left.url.split('/').cmp(right.url.split('/')));
         match objects.len() {
             0 => Err(missing_error),
             1..=MAX_OBJECT_COUNT => Ok(objects),

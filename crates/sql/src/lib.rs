@@ -25,7 +25,7 @@ pub use datafusion::arrow;
 pub use execution::program::FragmentLoader;
 pub use memory::connections::ConnectionCharge;
 pub use output::{format_decimal, format_values};
-pub use session::{ConnectionChange, Description, Outcome, Session, SqlService};
+pub use session::{ConnectionChange, Description, Outcome, Session, SqlService, is_effective_variable};
 pub use statement::{Parameter, Statement, find_offset};
 
 /// The version of PostgreSQL that clients are told, and whose system catalog they then expect.

@@ -4,6 +4,7 @@ import contextlib
 import re
 import weakref
 from collections.abc import Callable, Container, Iterator, Sequence
+from datetime import date, datetime
 from typing import Any, Protocol
 
 import pyarrow as pa
@@ -43,11 +44,31 @@ def convert_to_table(frame: DataFrame) -> pa.Table:
         with contextlib.suppress(TypeError):
             _used_readers.add(frame)
     table = pa.RecordBatchReader.from_stream(frame).read_all()
+    _check_object_columns(frame, table)
     metadata = dict(table.schema.metadata or {})
     if not hasattr(frame, "index"):
         # Only in a pandas frame itself does this describe the rows: an Arrow table keeps it when it is sorted.
         metadata.pop(b"pandas", None)
-    return table.cast(pa.schema(map(_replace_view_types, table.schema))).replace_schema_metadata(metadata)
+    for index, field in enumerate(map(_replace_view_types, table.schema)):
+        if field.type != table.schema.field(index).type:
+            # A cast ignores the offset of some nested types, even to their own type. A concatenation has no offset.
+            chunks = [pa.concat_arrays([chunk]).cast(field.type) for chunk in table.column(index).chunks]
+            table = table.set_column(index, field, pa.chunked_array(chunks, field.type))
+    return table.replace_schema_metadata(metadata)
+
+
+def _check_object_columns(frame: Any, table: pa.Table) -> None:
+    """Raise `TypeError` if `table`, the export of `frame`, lacks the values of a column of Python objects."""
+    for index, (dtype, field) in enumerate(zip(getattr(frame, "dtypes", ()), table.schema, strict=False)):
+        # Polars exports the addresses of the objects.
+        if str(dtype) == "Object":
+            raise TypeError(f"column {field.name!r} has the Polars type Object; convert its values to text or numbers")
+        # For pandas, Arrow converts all values to the first one's type, which cuts a datetime to a date.
+        if str(dtype) == "object" and hasattr(frame, "iloc") and pa.types.is_temporal(field.type):
+            value_types = set(map(type, frame.iloc[:, index].dropna()))
+            if len({(issubclass(it, date), issubclass(it, datetime)) for it in value_types}) > 1:
+                names = sorted(it.__name__ for it in value_types)
+                raise TypeError(f"column {field.name!r} mixes the types {names}; convert it with pandas.to_datetime")
 
 
 def _replace_view_types(field: pa.Field) -> pa.Field:

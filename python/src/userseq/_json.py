@@ -4,7 +4,7 @@ import dataclasses
 import json
 import math
 from collections.abc import Iterable, Mapping
-from datetime import date, timedelta
+from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
 from typing import Any, cast
 from uuid import UUID
@@ -36,6 +36,23 @@ def encode_json(value: object) -> str:
     if isinstance(value, Iterable) and not isinstance(value, bytes):
         return "[" + ",".join(map(encode_json, list_items(value))) + "]"
     raise TypeError(f"cannot write {value!r} of type {type(value).__name__} as JSON")
+
+
+def encode_sql_parameters(parameters: Iterable[Any]) -> str:
+    """Return `parameters` as a JSON array. A node reads each item like a constant with that spelling."""
+    if isinstance(parameters, str | bytes | Mapping):
+        raise TypeError(f"parameters must be a sequence of values, not a {type(parameters).__name__}")
+    return "[" + ",".join(map(_encode_sql_parameter, parameters)) + "]"
+
+
+def _encode_sql_parameter(value: object) -> str:
+    if isinstance(value, Decimal) and value.as_tuple().exponent == 0:
+        # Digits alone would be an integer, whose division truncates.
+        return f"{value}e0"
+    if isinstance(value, datetime) and convert_to_builtin(value) is not None and value.utcoffset() is not None:
+        # The offset of a quoted constant is ignored beside a timestamp without a zone.
+        value = value.astimezone(UTC)
+    return encode_json(value)
 
 
 def _encode_field(name: str, value: object) -> str:

@@ -20,7 +20,7 @@ import pyarrow as pa
 from userseq import _frames
 from userseq._fingerprints import fingerprint_load, fingerprint_values
 from userseq._frames import DataFrame
-from userseq._json import convert_to_fields, encode_json, list_items, split_items
+from userseq._json import convert_to_fields, encode_json, encode_sql_parameters, list_items, split_items
 from userseq._transport import Transport
 from userseq.datasets import Commit, Dashboard, Dataset, ParseOptions, PropertyType, Report, Schedule, Table, Timetable
 from userseq.errors import RequestError, UnavailableError, UserseqError
@@ -140,7 +140,8 @@ class Client:
         """Run SQL with `parameters` as `$1`, `$2` and so on. It sees every commit that this client has waited for."""
         min_snapshot = max(map(self._get_written_sequence, self._written_sequences.copy()), default=0)
         variables = {"min_snapshot": str(min_snapshot), "statement_timeout": f"{timeout_seconds * 1000:.0f}"}
-        body = encode_json({"sql": text, "parameters": list(parameters), "variables": variables}).encode()
+        values = encode_json(text), encode_sql_parameters(parameters), encode_json(variables)
+        body = '{{"sql":{},"parameters":{},"variables":{}}}'.format(*values).encode()
         timeout = self._request_timeout + timeout_seconds
         stream = self._transport.request_bytes("POST", "/v1/sql?format=arrow", body, timeout=timeout)
         table = pa.ipc.open_stream(stream).read_all()

@@ -1,4 +1,4 @@
-//! Collects the erasures that a quorum override would lose, if a reachable node has seen them commit.
+//! Collects the erasures and revocations that a quorum override would lose, if a reachable node has seen them commit.
 //!
 //! The surviving log may be behind the state that a node without a vote has received. That state names the users of each
 //! erasure above its log floor, and the node discards it once the override has taken effect.
@@ -13,7 +13,7 @@ use userseq_runtime::Request;
 use super::machine::StateMachine;
 use super::recovery::replay_log;
 use crate::context::Context;
-use crate::{CatalogError, Position, RepeatErasure};
+use crate::{CatalogError, Command, Position, RevokeToken};
 
 #[derive(Serialize, Deserialize)]
 struct DescribeState;
@@ -25,12 +25,12 @@ impl Request for DescribeState {
 }
 
 #[derive(Serialize, Deserialize)]
-struct ListErasures;
+struct ListRepeatableCommands;
 
-impl Request for ListErasures {
+impl Request for ListRepeatableCommands {
     // Without the prefix `catalog.`, so that it does not share a connection with heartbeats.
-    const SERVICE: &'static str = "list_erasures";
-    type Response = Vec<RepeatErasure>;
+    const SERVICE: &'static str = "list_repeatable_commands";
+    type Response = Vec<Command>;
 }
 
 pub(super) fn register_services(context: &Arc<Context>) {
@@ -38,12 +38,16 @@ pub(super) fn register_services(context: &Arc<Context>) {
         let state = context.feed.get_state();
         (state.position, state.members.values().map(|member| member.peer.address.clone()).collect())
     });
-    context.serve(|context, ListErasures| async move { context.feed.get_state().list_repeatable_erasures() });
+    context.serve(|context, ListRepeatableCommands| async move {
+        let state = context.feed.get_state();
+        let revocations = state.revoked_token_names.iter().map(|name| RevokeToken { name: name.clone() }.into());
+        state.list_repeatable_erasures().into_iter().map(Command::from).chain(revocations).collect()
+    });
 }
 
-/// Returns the erasures in the newest state of any reachable node. Asks the seeds and the members in the own log, and then
-/// the members that those name.
-pub(super) async fn collect_erasures(context: &Arc<Context>) -> Result<Vec<RepeatErasure>, CatalogError> {
+/// Returns the erasures and revocations in the newest state of any reachable node. Asks the seeds and the members in the own
+/// log, and then the members that those name.
+pub(super) async fn collect_repeatable_commands(context: &Arc<Context>) -> Result<Vec<Command>, CatalogError> {
     let mut addresses = BTreeSet::from_iter(context.iter_seeds().cloned().chain([context.rpc.address().to_owned()]));
     addresses.extend(list_logged_addresses(context).await.unwrap_or_default());
     let mut positions = BTreeMap::new();
@@ -60,7 +64,7 @@ pub(super) async fn collect_erasures(context: &Arc<Context>) -> Result<Vec<Repea
     }
     positions.retain(|_, position| *position > Position::default());
     let Some((address, _)) = positions.into_iter().max_by_key(|(_, position)| *position) else { return Ok(Vec::new()) };
-    let response = context.rpc.call_address(&address, &ListErasures, context.config.proposal_timeout).await;
+    let response = context.rpc.call_address(&address, &ListRepeatableCommands, context.config.proposal_timeout).await;
     response.map_err(|error| CatalogError::NoQuorum(format!("{address}: {error}")))
 }
 

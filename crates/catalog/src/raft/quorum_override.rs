@@ -7,7 +7,8 @@
 //! - The survivor has every entry of the most advanced reachable log. If that is [`super::read_only`], the survivor copies
 //!   its suffix, or the override fails.
 //! - The survivor continues under a new voter id, so no message of a former voter reaches its log.
-//! - The write that makes the survivor the sole voter has the collected erasures, so an override that fails later keeps them.
+//! - The write that makes the survivor the sole voter has the collected erasures and revocations, so an override that
+//!   fails later keeps them.
 
 use std::io;
 use std::sync::Arc;
@@ -23,13 +24,13 @@ use super::lifecycle::{Origin, create_sole_membership, launch, remove_record};
 use super::log_file::Operation;
 use super::log_store::LogStore;
 use super::log_transfer::fetch_extension;
-use super::lost_erasures::{self, collect_erasures};
+use super::lost_erasures::{self, collect_repeatable_commands};
 use super::read_only::restore_closed_log;
 use super::recovery::{VoterStatus, VoterStatuses};
 use super::{Entry, LogId};
 use crate::context::Context;
 use crate::identity::VoterRole;
-use crate::{CatalogError, Command, Position, RecordOverride, RepeatErasure, VoterId, client};
+use crate::{AbortOpenLoads, CatalogError, Command, Position, RecordOverride, VoterId, client};
 
 /// Puts the new history after any term that the unreachable voters can have used.
 const TERM_INCREMENT: u64 = 1_000;
@@ -54,7 +55,7 @@ struct BecomeSoleVoter {
     term: u64,
     /// The address and the last entry of a read-only log that is ahead of the recipient's.
     source: Option<(String, LogId)>,
-    erasures: Vec<RepeatErasure>,
+    repeated_commands: Vec<Command>,
 }
 
 impl Request for BecomeSoleVoter {
@@ -76,7 +77,7 @@ pub(crate) async fn override_quorum(context: Arc<Context>) -> Result<(), Catalog
     if client::read_linearizable(&context).await.is_ok() {
         return Ok(());
     }
-    let erasures = collect_erasures(&context).await?;
+    let repeated_commands = collect_repeatable_commands(&context).await?;
     let override_id = context.environment().generate_random();
     let statuses = fence_reachable_voters(&context, override_id).await?;
     let read_only_addresses = statuses.list_read_only_addresses();
@@ -91,7 +92,7 @@ pub(crate) async fn override_quorum(context: Arc<Context>) -> Result<(), Catalog
     })?;
     let source = source.filter(|(_, log_id)| *log_id > last_log_id);
     let term = statuses.get_highest_vote().map_or(0, |vote| vote.leader_id.term) + TERM_INCREMENT;
-    call_voter(&context, &address, &BecomeSoleVoter { override_id, term, source, erasures }).await?;
+    call_voter(&context, &address, &BecomeSoleVoter { override_id, term, source, repeated_commands }).await?;
     client::read_linearizable(&context).await.map(drop)
 }
 
@@ -182,7 +183,7 @@ async fn become_sole_voter(context: Arc<Context>, request: BecomeSoleVoter) -> R
         extension = Some((operations.ok_or_else(|| describe_read_only_log(&address))?, last_log_id));
     }
     tracing::warn!(node = %context.get_peer(), "the operator makes this node the sole voter");
-    run_transition(&context, restart_as_sole_voter(&context, request.term, extension, request.erasures)).await
+    run_transition(&context, restart_as_sole_voter(&context, request.term, extension, request.repeated_commands)).await
 }
 
 /// `extension` has the operations that append a read-only voter's entries, and the id of the last one.
@@ -190,7 +191,7 @@ async fn restart_as_sole_voter(
     context: &Arc<Context>,
     term: u64,
     extension: Option<(Vec<Operation>, LogId)>,
-    erasures: Vec<RepeatErasure>,
+    repeated_commands: Vec<Command>,
 ) -> io::Result<()> {
     context.voter.stop().await;
     let environment = context.environment().create_child();
@@ -202,7 +203,7 @@ async fn restart_as_sole_voter(
     let index = last_log_id.map_or(0, |log_id| log_id.index + 1);
     let (membership_operations, voters) = create_sole_membership(context, id, Position { term, index });
     operations.extend(membership_operations);
-    let commands = std::iter::once(RecordOverride { id: id.0 }.into()).chain(erasures.into_iter().map(Command::from));
+    let commands = [RecordOverride { id: id.0 }.into(), AbortOpenLoads.into()].into_iter().chain(repeated_commands);
     let create_entry = |(index, command)| Entry {
         log_id: LogId { leader_id: LeaderId { term, node_id: id.0 }, index },
         payload: EntryPayload::Normal(command),

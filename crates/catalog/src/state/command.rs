@@ -153,6 +153,7 @@ define_commands![
     RemoveDeletedEventTypes,
     KeepStoredEvents,
     CommitDeletion,
+    AbortOpenLoads,
     RepeatErasure,
     // Only the Raft logs of earlier releases have these.
     CommitSegmentsV2,

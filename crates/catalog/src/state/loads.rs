@@ -443,6 +443,20 @@ impl Proposal for AbortLoad {
     }
 }
 
+/// Aborts every load that is not sealed. It follows a quorum override, which may have lost parts that were acknowledged.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct AbortOpenLoads;
+
+impl Proposal for AbortOpenLoads {
+    type Reply = ();
+
+    fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
+        let loads = state.loads.clone();
+        let mut open_loads = loads.values().filter(|load| load.status == LoadStatus::Open);
+        open_loads.try_for_each(|load| AbortLoad { load_id: load.id }.apply(state))
+    }
+}
+
 /// Removes abandoned loads and old committed ones. It drops no dataset, since old Raft logs must replay with the same sequences.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ExpireLoads {

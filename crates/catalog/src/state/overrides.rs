@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use userseq_model::{HashRange, Timestamp};
+use userseq_model::{Error, ErrorCode, HashRange, Timestamp};
 
 use super::{CatalogState, CloseEpoch, DatasetId, Proposal, Sequence, SkipLostHistory};
 use crate::Rejection;
@@ -37,9 +37,23 @@ impl CatalogState {
     /// Returns the history that the stores of `range` of a dataset must have.
     pub fn get_history_id(&self, dataset_id: DatasetId, range: HashRange) -> HistoryId {
         HistoryId {
-            override_id: self.overrides.last().map_or(0, |last| last.id),
+            override_id: self.get_override_id(),
             loss_sequence: self.find_lost_interval(dataset_id, range).map_or(Sequence::ZERO, |(sequence, _)| sequence),
         }
+    }
+
+    /// Returns the id of the newest override, or 0. A sequence names the same commit only under the same id.
+    pub fn get_override_id(&self) -> u64 {
+        self.overrides.last().map_or(0, |last| last.id)
+    }
+
+    /// Fails unless [`Self::get_override_id`] is `override_id`, that of the node which chose a snapshot.
+    pub fn check_override_id(&self, override_id: u64) -> Result<(), Error> {
+        if override_id != self.get_override_id() {
+            let message = "the quorum was overridden, and one of the nodes has not received the new state yet";
+            return Err(Error::new(ErrorCode::PartitionUnavailable, message));
+        }
+        Ok(())
     }
 
     /// Returns the newest override.

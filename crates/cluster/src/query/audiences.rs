@@ -212,6 +212,7 @@ impl UserListing {
         let round = Round {
             dataset_id: self.dataset_id,
             sequence: self.sequence,
+            override_id: state.get_override_id(),
             placement_version: state.placement.version,
             work: Work::Analysis(request.clone()),
             priority: Priority::FirstRound,

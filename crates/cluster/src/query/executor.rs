@@ -204,6 +204,7 @@ impl Executor {
         let round = Round {
             dataset_id,
             sequence,
+            override_id: state.get_override_id(),
             placement_version: state.placement.version,
             work,
             priority: Priority::FirstRound,

@@ -25,6 +25,8 @@ pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 pub(super) struct Round {
     pub dataset_id: DatasetId,
     pub sequence: Sequence,
+    /// The history that `sequence` belongs to.
+    pub override_id: u64,
     /// The coordinator's version. A delegate with an older placement might ask only former replicas.
     pub placement_version: u64,
     pub work: Work,

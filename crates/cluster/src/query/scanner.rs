@@ -134,7 +134,12 @@ impl Scanner {
         }
         let (start, ranges) = (Instant::now(), &share.ranges);
         let mut listed = self.scans.add_scan(scan_id, ranges);
+        // The node may learn of an override while it waits for the snapshot.
+        let check_history =
+            || self.context.catalog.get_state().check_override_id(round.override_id).map_err(Failure::Node);
+        check_history()?;
         let (work, mut sources) = self.pin_work(round, ranges).await?;
+        check_history()?;
         let round = &Round { work, ..round.clone() };
         let snapshot_time = start.elapsed();
         let slot = self

@@ -58,8 +58,10 @@ pub(super) async fn list_deletions(State(api): ApiState, access: DatasetAccess) 
 pub(super) async fn get_last_erasure(State(api): ApiState, access: DatasetAccess) -> ApiResult<Json<LastErasure>> {
     let (name, catalog) = (access.authorize(Role::Read)?, api.node.catalog());
     catalog.check_ready()?;
-    let sequence = catalog.read_linearizable().await?.find_last_erasure(name).map(|sequence| sequence.0);
-    Ok(Json(LastErasure { cluster_id: catalog.cluster_id().map(|id| id.to_string()).unwrap_or_default(), sequence }))
+    let state = catalog.read_linearizable().await?;
+    let cluster_id = catalog.cluster_id().map(|id| id.to_string()).unwrap_or_default();
+    let cluster_id = format!("{cluster_id}-{:x}", state.get_override_id());
+    Ok(Json(LastErasure { cluster_id, sequence: state.find_last_erasure(name).map(|sequence| sequence.0) }))
 }
 
 /// Removes a dataset with all its events, in one commit.

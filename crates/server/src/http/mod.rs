@@ -24,6 +24,7 @@ mod offsets;
 mod openapi;
 mod parse_settings;
 mod queries;
+mod query_parameters;
 mod read_only;
 mod reports;
 mod response_length;
@@ -127,6 +128,7 @@ pub(crate) fn create_router(api: Arc<Api>, rpc: Rpc) -> Router {
     let (has_secret, advertised_host) = (api.authenticator.requires_token(), api.advertised_host.as_str().into());
     let node_routes = create_node_routes(rpc, NodeAccess { has_secret, advertised_host });
     client_routes
+        .route_layer(from_fn_with_state(document.0.clone(), query_parameters::check_query_parameters))
         .route("/v1/openapi.json", get(|| async { document }))
         .method_not_allowed_fallback(error::reject_method)
         .fallback(error::reject_route)

@@ -15,6 +15,9 @@ pub(super) enum Command {
     Set(String, Option<String>),
     ResetAll,
     DiscardAll,
+    Begin,
+    Commit,
+    Rollback,
     CreateView {
         name: String,
         may_replace: bool,
@@ -55,14 +58,12 @@ impl Command {
             ast::Statement::Set(Set::SetTransaction { modes, snapshot: None, .. }) => {
                 check_isolation(&modes).map(|()| Self::Acknowledge("SET"))?
             }
-            ast::Statement::StartTransaction { modes, .. } => {
-                check_isolation(&modes).map(|()| Self::Change("BEGIN", ConnectionChange::StartTransaction))?
-            }
-            ast::Statement::Commit { .. } => Self::Change("COMMIT", ConnectionChange::EndTransaction),
+            ast::Statement::StartTransaction { modes, .. } => check_isolation(&modes).map(|()| Self::Begin)?,
+            ast::Statement::Commit { .. } => Self::Commit,
             ast::Statement::Rollback { savepoint: Some(_), .. } => {
                 Self::Change("ROLLBACK", ConnectionChange::StartTransaction)
             }
-            ast::Statement::Rollback { .. } => Self::Change("ROLLBACK", ConnectionChange::EndTransaction),
+            ast::Statement::Rollback { .. } => Self::Rollback,
             ast::Statement::Savepoint { .. } => Self::Acknowledge("SAVEPOINT"),
             ast::Statement::ReleaseSavepoint { .. } => Self::Acknowledge("RELEASE"),
             ast::Statement::Deallocate { name, .. } => {

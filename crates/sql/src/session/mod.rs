@@ -21,6 +21,7 @@ use userseq_service::{QueryService, SnapshotReader};
 use self::command::Command;
 use self::parameter_types::infer_parameter_types;
 use self::settings::Settings;
+pub use self::settings::is_effective_variable;
 use crate::coordinator::Coordinator;
 use crate::error::wrap_error;
 use crate::execution::budget::Budget;
@@ -237,6 +238,18 @@ impl Session {
             Command::DiscardAll => {
                 self.settings.lock().reset_values();
                 Outcome::Change("DISCARD ALL", ConnectionChange::DiscardAll)
+            }
+            Command::Begin => {
+                self.settings.lock().begin_transaction();
+                Outcome::Change("BEGIN", ConnectionChange::StartTransaction)
+            }
+            Command::Commit => {
+                self.settings.lock().commit_transaction();
+                Outcome::Change("COMMIT", ConnectionChange::EndTransaction)
+            }
+            Command::Rollback => {
+                self.settings.lock().roll_back_transaction();
+                Outcome::Change("ROLLBACK", ConnectionChange::EndTransaction)
             }
             Command::CreateView { name, may_replace, definition } => {
                 let name = self.service.node.catalog().get_state().resolve_name(principal, None, name);

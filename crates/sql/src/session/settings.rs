@@ -54,6 +54,8 @@ pub(super) struct Settings {
     values: BTreeMap<&'static str, String>,
     /// Those that the client gave when it connected.
     initial_values: BTreeMap<&'static str, String>,
+    /// The `values` at the start of the open transaction.
+    committed_values: Option<BTreeMap<&'static str, String>>,
 }
 
 impl Settings {
@@ -71,6 +73,21 @@ impl Settings {
 
     pub fn reset_values(&mut self) {
         self.values.clone_from(&self.initial_values);
+    }
+
+    /// Does nothing within a transaction.
+    pub fn begin_transaction(&mut self) {
+        self.committed_values.get_or_insert_with(|| self.values.clone());
+    }
+
+    pub fn commit_transaction(&mut self) {
+        self.committed_values = None;
+    }
+
+    pub fn roll_back_transaction(&mut self) {
+        if let Some(values) = self.committed_values.take() {
+            self.values = values;
+        }
     }
 
     /// `None` restores the initial value.
@@ -100,6 +117,11 @@ impl Settings {
     pub fn find_sequence(&self, name: &str) -> Option<Sequence> {
         self.values.get(name)?.parse().ok().map(Sequence)
     }
+}
+
+/// Returns whether `name` is a variable whose value changes what a statement does.
+pub fn is_effective_variable(name: &str) -> bool {
+    find_variable(name).is_ok_and(|(_, _, kind)| !matches!(kind, Kind::Ignored | Kind::Fixed(_)))
 }
 
 fn find_variable(name: &str) -> Result<(&'static str, &'static str, Kind)> {

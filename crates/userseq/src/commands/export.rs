@@ -158,7 +158,8 @@ impl RestoreArguments {
         let (manifest, concurrency) = (Manifest::read(&location).await?, self.threads.get());
         let snapshot = manifest.plan.snapshot;
         print_warning(&format!(
-            "this restores any user who was erased after snapshot {snapshot} of the backup; repeat those erasures"
+            "this restores any user who was erased after snapshot {snapshot} of the backup; repeat those erasures, \
+             and the revocations of tokens if this is a new cluster with the old secret"
         ));
         let report_progress = create_reporter(start_bar("Restoring", 1));
         let options = RestoreOptions {
