@@ -5,7 +5,6 @@ import pytest
 from support.secured_cluster import SecuredCluster
 
 
-
 @pytest.mark.parametrize("has_trigger", [True, False])
 def test_daily_exports_count_each_event_once(has_trigger):
     """The trigger is the row filter, which every event passes. Each day's export is loaded into the dataset `copy`."""

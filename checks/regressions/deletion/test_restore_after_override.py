@@ -8,7 +8,6 @@ import pytest
 from support.manual_cluster import ManualCluster
 
 
-
 @pytest.mark.parametrize("lost_batch_count", [50, 0])
 def test_restore_refuses_backup_from_before_override_and_erasure(lost_batch_count):
     """Steps: kill one of three voters, commit `lost_batch_count` batches, and take a backup. Lose the other two voters,

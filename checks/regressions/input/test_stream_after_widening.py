@@ -7,7 +7,6 @@ import pytest
 
 from support.harness import wait_until
 
-XFAIL = pytest.mark.xfail(raises=pytest.fail.Exception, reason="ingest reads the schema once")
 FIRST_ROWS = "user_id,timestamp,event_type,version\nana,2026-11-03,view,\n"
 
 
@@ -19,7 +18,7 @@ def list_versions(cluster, user_id, min_snapshot=0):
     return [version for [version] in cluster.request("POST", "/v1/sql", body)[1]["rows"]]
 
 
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=XFAIL), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 @pytest.mark.parametrize("version", ["1.10", "12"])
 def test_running_ingest_follows_widened_property(cluster, version, has_trigger):
     """The trigger is a load that makes `version` a `string` after the start of `ingest`, and not before it.

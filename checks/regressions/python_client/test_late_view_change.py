@@ -7,8 +7,6 @@ import userseq
 
 from support.tcp_proxy import TcpProxy
 
-XFAIL = pytest.mark.xfail(raises=pytest.fail.Exception, reason="SQL has no idempotency key")
-
 
 class DelayingProxy(TcpProxy):
     """Holds requests until `release` is set, and keeps the connection of a write open until the node has answered."""

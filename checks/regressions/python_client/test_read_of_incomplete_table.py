@@ -11,7 +11,6 @@ from support.harness import Cluster, wait_until
 ROW_COUNT = 1000
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, reason="read_table ignores the header Userseq-Warning")
 def test_read_table_warns_of_lost_rows():
     """Steps: one node with a user table. Truncate one of its run files, restart, and run `cluster abandon-data`."""
     with Cluster(1, node_options=["--flush-interval", "1s"]) as cluster, userseq.Client(cluster.urls) as client:

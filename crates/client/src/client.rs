@@ -198,7 +198,7 @@ impl Client {
 
     /// Runs SQL, and returns the result of its last statement.
     pub async fn run_sql(&self, body: &crate::wire::SqlRequest) -> Result<crate::wire::SqlResponse> {
-        self.fetch((Method::POST, &["sql"]), |request| request.json(body)).await
+        self.fetch_once((Method::POST, &["sql"]), |request| request.json(body)).await
     }
 
     /// Returns the queries that one node is coordinating.

@@ -30,6 +30,8 @@ pub struct Body {
     pub has_occurrence_column: bool,
     /// See [`Units::has_provisional_column`](crate::Units::has_provisional_column).
     pub has_provisional_column: bool,
+    /// A `string` property whose text the client has parsed as another type, so that its spelling is lost.
+    pub retyped_property: Option<String>,
     /// The notes of [`infer_schema_with_notes`], if the rows of a table were read without a schema.
     pub notes: Vec<String>,
     /// The memory of the events until they are stored.
@@ -150,7 +152,16 @@ fn read_input(input: &Input, bytes: Bytes, schema: &Schema, mut reservation: Bod
     batches.iter_mut().for_each(|batch| batch.file_columns = file_columns.clone());
     let (has_occurrence_column, has_provisional_column) =
         (units.has_occurrence_column(), units.has_provisional_column());
-    Ok(Body { batches, has_occurrence_column, has_provisional_column, notes: Vec::new(), reservation, bytes })
+    let retyped_property = units.get_retyped_property().map(str::to_owned);
+    Ok(Body {
+        batches,
+        has_occurrence_column,
+        has_provisional_column,
+        retyped_property,
+        notes: Vec::new(),
+        reservation,
+        bytes,
+    })
 }
 
 /// Removes one layer of gzip or zstd. A second layer is refused, since its size would go unchecked.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use userseq_model::{EventBatch, ParseSettings, Schema};
+use userseq_model::{EventBatch, ParseSettings, PropertyType, Schema};
 
 use crate::arrow::{USED_SETTINGS_KEY, convert_record_batch};
 use crate::binding::{Binding, Target, check_header};
@@ -30,6 +30,7 @@ struct Shared {
     file_columns: Arc<BTreeSet<String>>,
     /// The settings under which a client has parsed the values, before it encoded them as this input.
     client_settings: ParseSettings,
+    retyped_property: Option<String>,
     has_occurrence_column: AtomicBool,
 }
 
@@ -99,8 +100,16 @@ impl Units {
         descriptor.options.partition_values.iter().for_each(|(column, _)| _ = binding.find_target(column));
         let file_columns = binding.list_bound_properties();
         let client_settings = layout.parse_metadata(&descriptor.name, USED_SETTINGS_KEY)?.unwrap_or_default();
-        let shared =
-            Arc::new(Shared { binding, targets, own_targets, file_columns, client_settings, has_occurrence_column });
+        let retyped_property = find_retyped_property(layout, schema);
+        let shared = Arc::new(Shared {
+            binding,
+            targets,
+            own_targets,
+            file_columns,
+            client_settings,
+            retyped_property,
+            has_occurrence_column,
+        });
         Ok(Self { shared, blocks: Box::new(stop_after_error(reader.blocks)) })
     }
 
@@ -116,6 +125,11 @@ impl Units {
         self.shared.binding.has_provisional_column.load(Ordering::Relaxed)
     }
 
+    /// Returns a `string` property whose text a client has parsed as another type, before it encoded this input.
+    pub(crate) fn get_retyped_property(&self) -> Option<&str> {
+        self.shared.retyped_property.as_deref()
+    }
+
     /// Returns the properties for which the units read so far have a column.
     pub(crate) fn list_bound_properties(&self) -> Arc<BTreeSet<String>> {
         self.shared.binding.list_bound_properties()
@@ -127,6 +141,17 @@ impl Units {
             self.flat_map(|unit| unit.map_or_else(|error| Box::new(std::iter::once(Err(error))), Unit::read_batches));
         Box::new(stop_after_error(batches))
     }
+}
+
+fn find_retyped_property(layout: &Layout, schema: &Schema) -> Option<String> {
+    let Layout::Arrow(fields) = layout else { return None };
+    fields.metadata().get(USED_SETTINGS_KEY)?;
+    let is_parsed = |name: &str| {
+        let data_type = fields.field_with_name(name).map(|field| field.data_type());
+        data_type.is_ok_and(|data_type| data_type.is_numeric() || *data_type == arrow_schema::DataType::Boolean)
+    };
+    let mut properties = schema.properties.iter().filter(|property| property.property_type == PropertyType::String);
+    properties.find(|property| is_parsed(&property.name)).map(|property| property.name.clone())
 }
 
 impl Iterator for Units {

@@ -106,15 +106,15 @@ class Transport:
     def request_json(
         self, method: str, path: str, body: bytes | None = None, *, headers: Mapping[str, str] = {}, timeout: float
     ) -> dict[str, Any]:
-        """Like `request_bytes`, for a JSON response. Fractions become `Decimal`."""
-        content = self.request_bytes(method, path, body, headers=headers, timeout=timeout)
+        """Like `fetch_response`, for a JSON response. Fractions become `Decimal`."""
+        content = self.fetch_response(method, path, body, headers=headers, timeout=timeout).data
         response: dict[str, Any] = json.loads(content, parse_float=Decimal)
         return response
 
-    def request_bytes(
+    def fetch_response(
         self, method: str, path: str, body: bytes | None = None, *, headers: Mapping[str, str] = {}, timeout: float
-    ) -> bytes:
-        """Return the body of the response. `timeout` bounds the wait for one node's answer."""
+    ) -> urllib3.BaseHTTPResponse:
+        """Return the successful response. `timeout` bounds the wait for one node's answer."""
         deadline = None
         backoff_seconds = FIRST_BACKOFF_SECONDS
         while True:
@@ -133,7 +133,7 @@ class Transport:
                     self._preferred_index = index
                     if not 200 <= response.status < 300:
                         raise _parse_error(response)
-                    return response.data
+                    return response
                 failures.append(f"{self._urls[index]}: {_parse_error(response)}")
                 retry_after = response.headers.get("Retry-After", "")
                 retry_after_seconds = max(retry_after_seconds, int(retry_after) if retry_after.isdigit() else 0)

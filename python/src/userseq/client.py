@@ -143,8 +143,11 @@ class Client:
         values = encode_json(text), encode_sql_parameters(parameters), encode_json(variables)
         body = '{{"sql":{},"parameters":{},"variables":{}}}'.format(*values).encode()
         timeout = self._request_timeout + timeout_seconds
-        stream = self._transport.request_bytes("POST", "/v1/sql?format=arrow", body, timeout=timeout)
-        table = pa.ipc.open_stream(stream).read_all()
+        headers = _build_key_header(None)
+        response = self._transport.fetch_response(
+            "POST", "/v1/sql?format=arrow", body, headers=headers, timeout=timeout
+        )
+        table = pa.ipc.open_stream(response.data).read_all()
         for message in json.loads((table.schema.metadata or {}).get(b"userseq.read", "{}")).get("warnings", []):
             warnings.warn(message, stacklevel=2)
         return table
@@ -454,8 +457,10 @@ class Client:
         return fields
 
     def _download_table(self, path: str, body: bytes | None = None) -> pa.Table:
-        content = self._transport.request_bytes("POST" if body else "GET", path, body, timeout=self._request_timeout)
-        return pa.ipc.open_stream(content).read_all()
+        response = self._transport.fetch_response("POST" if body else "GET", path, body, timeout=self._request_timeout)
+        for message in response.headers.getlist("Userseq-Warning"):
+            warnings.warn(message, stacklevel=3)
+        return pa.ipc.open_stream(response.data).read_all()
 
     @contextlib.contextmanager
     def _retain_replaced_events(

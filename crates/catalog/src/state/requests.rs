@@ -12,8 +12,8 @@ use userseq_model::{Error, ErrorCode, Namespace};
 
 use super::{
     CatalogState, ChangeDashboard, ChangeParseSettings, ChangeReport, ChangeSchedule, CommitLoad, DatasetId,
-    DeclareAppend, DeclareKey, DropDataset, DropTable, ExtendDataset, IdempotencyKey, Proposal, RenameProperty,
-    Sequence, SetTimeToLive, remove_where,
+    DeclareAppend, DeclareKey, DropDataset, DropTable, ExtendDataset, IdempotencyKey, Proposal, PutView,
+    RenameProperty, Sequence, SetTimeToLive, remove_where,
 };
 use crate::Rejection;
 
@@ -73,6 +73,8 @@ pub enum RequestedChange {
     RenameProperty(RenameProperty),
     /// See [`ChangeParseSettings`].
     ChangeParseSettings(ChangeParseSettings),
+    /// See [`PutView`].
+    PutView(PutView),
 }
 
 impl RequestedChange {
@@ -83,6 +85,7 @@ impl RequestedChange {
             Self::SetTimeToLive(command) => state.apply(command).map(|_| state.last_sequence),
             Self::CommitLoad(command) => state.apply(command),
             Self::DropTable(command) => state.apply(command),
+            Self::PutView(command) => state.apply(command).map(|()| state.last_sequence),
             Self::ChangeReport(command) => state.apply(command).map(|()| state.last_sequence),
             Self::ChangeDashboard(command) => state.apply(command).map(|()| state.last_sequence),
             Self::ChangeSchedule(command) => state.apply(command).map(|()| state.last_sequence),

@@ -106,6 +106,11 @@ impl WriteService {
         ticket.files = batch.request.files.clone();
         let (body, key, mut reply) =
             self.parse_batch(Arc::clone(&extended_dataset), batch, batch.request.parse_options).await?;
+        if let Some(property) = &body.retyped_property {
+            let message =
+                format!("property {property:?} became a string after the client read the schema; send the rows again");
+            return Err(userseq_model::Error::invalid_request(message));
+        }
         let Dataset { name, identity, schema, .. } = &*dataset;
         batch.request.parse_options.check_live_rows((name, identity), &schema.parsing, &body.batches)?;
         if body.batches.iter().any(EventBatch::has_float_ids) {

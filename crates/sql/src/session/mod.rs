@@ -11,7 +11,7 @@ use std::time::Duration;
 use datafusion::arrow::datatypes::{DataType, SchemaRef};
 use futures::TryFutureExt;
 use parking_lot::Mutex;
-use userseq_catalog::{CatalogState, DatasetId};
+use userseq_catalog::{CatalogState, DatasetId, IdempotencyKey};
 use userseq_cluster::{Node, NodeConfig};
 use userseq_engine::MemoryPool;
 use userseq_model::{Error, ErrorCode, Namespace, Principal, Result, Sequence};
@@ -194,7 +194,17 @@ impl Session {
 
     /// Runs `statement`. Dropping the future cancels it on every node.
     pub async fn run_statement(&self, principal: &Principal, statement: &Statement) -> Result<Outcome> {
-        self.run_with_timeout(self.run_command(principal, statement)).await
+        self.run_statement_once(principal, statement, None).await
+    }
+
+    /// Like [`Self::run_statement`], but of the statements with one `key`, only the first changes a view.
+    pub async fn run_statement_once(
+        &self,
+        principal: &Principal,
+        statement: &Statement,
+        key: Option<IdempotencyKey>,
+    ) -> Result<Outcome> {
+        self.run_with_timeout(self.run_command(principal, statement, key)).await
     }
 
     /// Boxes `work` at once, or each caller's future would contain copies of it.
@@ -215,7 +225,12 @@ impl Session {
         self.service.run_planning_job(principal, classify).await
     }
 
-    async fn run_command(&self, principal: &Principal, statement: &Statement) -> Result<Outcome> {
+    async fn run_command(
+        &self,
+        principal: &Principal,
+        statement: &Statement,
+        key: Option<IdempotencyKey>,
+    ) -> Result<Outcome> {
         Ok(match self.classify_statement(principal, statement).await? {
             Command::Query => Outcome::Rows(self.run_query(principal, statement).await?),
             Command::Explain => {
@@ -259,12 +274,14 @@ impl Session {
                 if statement.reads_system_catalog() {
                     return Err(Error::invalid_request("a view cannot read pg_catalog or information_schema"));
                 }
-                self.service.create_view(principal, (name, may_replace), &definition, &plan.used_scope).await?;
+                self.service.create_view(principal, (name, may_replace), &definition, &plan.used_scope, key).await?;
                 Outcome::Done("CREATE VIEW")
             }
-            Command::DropView { name, may_be_absent } => {
-                self.service.drop_view(principal, name, may_be_absent).await.map(|()| Outcome::Done("DROP VIEW"))?
-            }
+            Command::DropView { name, may_be_absent } => self
+                .service
+                .drop_view(principal, (name, may_be_absent), key)
+                .await
+                .map(|()| Outcome::Done("DROP VIEW"))?,
             Command::Acknowledge(tag) => Outcome::Done(tag),
             Command::Change(tag, change) => Outcome::Change(tag, change),
         })

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use userseq_catalog::{CatalogState, Dataset, PutView, View};
+use userseq_catalog::{CatalogState, Dataset, IdempotencyKey, PutView, RequestedChange, View};
 use userseq_model::{Error, ErrorCode, Namespace, Principal, Result, Role};
 use userseq_service::AUDIT_TARGET;
 
@@ -33,12 +33,16 @@ impl SqlService {
         (name, may_replace): (String, bool),
         definition: &str,
         scope: &Scope,
+        key: Option<IdempotencyKey>,
     ) -> Result<()> {
         let stored_name = principal.authorize_name(&name)?;
         if scope.views.contains_key(Namespace::split_name(&stored_name).0) {
             return Err(Error::invalid_request(format!("view {name:?} would refer to itself")));
         }
         let state = self.node.catalog().read_linearizable().await?;
+        if key.and_then(|key| state.find_request_sequence(key)).is_some() {
+            return Ok(());
+        }
         let replaced_view = state.views.get(&stored_name);
         replaced_view.map_or(Ok(()), |view| authorize_change(principal, &stored_name, view))?;
         if replaced_view.is_some() && !may_replace {
@@ -64,7 +68,7 @@ impl SqlService {
         };
         state.check_view_quota(&stored_name, &view)?;
         let replaced_version = replaced_view.map(|view| view.version);
-        self.put_view(principal, PutView { name: stored_name, replaced_version, view: Some(view.into()) }).await
+        self.put_view(principal, PutView { name: stored_name, replaced_version, view: Some(view.into()) }, key).await
     }
 
     /// Returns the views that read `dataset` and no dataset that `principal` may not, and the views of constants that those
@@ -134,26 +138,39 @@ impl SqlService {
             is_shadowable: has_hidden_table(&state, principal, &name),
             version: self.environment.generate_random(),
         };
-        self.put_view(principal, PutView { name, replaced_version: None, view: Some(view.into()) }).await
+        self.put_view(principal, PutView { name, replaced_version: None, view: Some(view.into()) }, None).await
     }
 
-    pub(super) async fn drop_view(&self, principal: &Principal, name: String, may_be_absent: bool) -> Result<()> {
+    pub(super) async fn drop_view(
+        &self,
+        principal: &Principal,
+        (name, may_be_absent): (String, bool),
+        key: Option<IdempotencyKey>,
+    ) -> Result<()> {
         let state = self.node.catalog().read_linearizable().await?;
         let name = principal.get_namespace().qualify_name(&state.resolve_name(principal, None, name));
-        match state.views.get(&name).filter(|view| view.owner == principal.name || covers_datasets(principal, view)) {
-            None if may_be_absent => Ok(()),
-            None => Err(Error::new(ErrorCode::NotFound, format!("view {name:?} does not exist"))),
+        let outcome = match state
+            .views
+            .get(&name)
+            .filter(|view| view.owner == principal.name || covers_datasets(principal, view))
+        {
+            // With a key, this outcome is recorded, so that a late copy drops no later view.
+            None => {
+                let error = Error::new(ErrorCode::NotFound, format!("view {name:?} does not exist"));
+                self.node.apply_once(key, Err(error)).await.map(drop)
+            }
             Some(view) => {
                 authorize_change(principal, &name, view)?;
-                self.put_view(principal, PutView { name, replaced_version: Some(view.version), view: None }).await
+                self.put_view(principal, PutView { name, replaced_version: Some(view.version), view: None }, key).await
             }
-        }
+        };
+        outcome.or_else(|error| if may_be_absent && error.code == ErrorCode::NotFound { Ok(()) } else { Err(error) })
     }
 
-    async fn put_view(&self, principal: &Principal, command: PutView) -> Result<()> {
+    async fn put_view(&self, principal: &Principal, command: PutView, key: Option<IdempotencyKey>) -> Result<()> {
         let action = if command.view.is_some() { "CREATE VIEW" } else { "DROP VIEW" };
         tracing::info!(target: AUDIT_TARGET, caller = principal.name, action, view = command.name);
-        Ok(self.node.catalog().propose(command).await?)
+        self.node.apply_once(key, Ok(RequestedChange::PutView(command))).await.map(drop)
     }
 }
 

@@ -66,7 +66,7 @@ impl ClusterCommand {
             Self::Init { nodes } => return init_cluster(arguments, nodes.get()).await,
             Self::OverrideQuorum { .. } => {
                 eprintln!(
-                    "warning: an override can bring erased users back; repeat each erasure whose purge was not complete"
+                    "warning: an override can bring erased users back; repeat each erasure whose purge was not confirmed before it"
                 );
                 arguments.create_reader()?.override_quorum().await?;
             }
