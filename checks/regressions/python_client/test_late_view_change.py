@@ -44,9 +44,7 @@ def read_report(client):
     return client.list_reports("ads")[0].query["limit"]
 
 
-@pytest.mark.parametrize(
-    ("save_item", "read_item"), [pytest.param(save_view, read_view, marks=XFAIL), (save_report, read_report)]
-)
+@pytest.mark.parametrize(("save_item", "read_item"), [(save_view, read_view), (save_report, read_report)])
 def test_late_copy_keeps_later_definition(cluster, save_item, read_item):
     """The trigger is a view in place of a report. The client fails over from the proxy, which delivers its copy last."""
     assert cluster.request("PUT", "/v1/datasets/ads", {"properties": {}})[0] == 200

@@ -9,6 +9,7 @@ import pyarrow as pa
 import pytest
 import userseq
 
+OPEN_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="a datetime is sent as untyped text")
 EVENTS_CSV = "user_id,timestamp,event_type,event_id,cents\nana,2026-11-01,purchase,1,1999\n"
 
 
@@ -52,7 +53,7 @@ def test_equal_datetimes_select_equal_rows(client, zone):
         pytest.fail(f"events since {start}: expected 1, actual {event_count}")
 
 
-@pytest.mark.parametrize("cast", [mark_open_bug("", "a datetime is sent as untyped text"), "::timestamptz"])
+@pytest.mark.parametrize("cast", [pytest.param("", marks=OPEN_BUG), "::timestamptz"])
 def test_datetime_matches_time_in_property(client, cast):
     """The trigger is the absence of a cast, which psycopg does not need. The two texts end in `Z` and `+00:00`."""
     time = datetime(2026, 3, 1, 10, tzinfo=UTC)
