@@ -6,8 +6,8 @@
 
 **Cause.** The client cast the whole table to remove view types, and pyarrow's cast ignores the offset of those types, even to their own type.
 
-**Fix.** Only columns with a view type are cast, chunk by chunk, after a copy that has no offset.
+**Fix.** Only columns with a view type are cast. One that also contains such a type is first copied, which removes its offset.
 
-**Cost.** A column with a view type is copied once more.
+**What the first fix got wrong.** It copied every column with a view type. That changed unused bytes, on which the ids of 0.5.0 depend, and a tester's Polars frame doubled after the upgrade.
 
 **Test.** `python_client/test_sliced_columns.py`.

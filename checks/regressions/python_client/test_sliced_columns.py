@@ -1,9 +1,11 @@
 """A column keeps its values if its table is a slice, or if another column has more chunks."""
 
+import polars as pl
 import pyarrow as pa
 import pyarrow.compute as pc
 import pytest
 import userseq
+from userseq._frames import convert_to_table, encode_table
 
 USER_IDS = ["ana", "ben", "cho", "dan"]
 CAMPAIGNS = ["spring", "spring", "summer", "summer"]
@@ -32,3 +34,10 @@ def test_struct_with_null_member_loads(cluster, is_chunked):
             assert client.load("ads", table).event_count == 4
         except pa.ArrowInvalid as error:
             pytest.fail(f"expected a commit, actual {error}")
+
+
+def test_text_with_nulls_keeps_bytes_of_plain_cast():
+    """Release 0.5.0 sent these bytes, and its generated ids depend on them."""
+    frame = pl.DataFrame({"campaign": [None, "spring", "spring", None, "spring"]})
+    expected_table = pa.table(frame).cast(pa.schema({"campaign": pa.large_string()})).replace_schema_metadata({})
+    assert encode_table(convert_to_table(frame)) == encode_table(expected_table)

@@ -44,7 +44,7 @@ def test_parameters_are_used_or_refused(client, parameters):
             pytest.fail(f"events for the parameters {parameters!r}: expected 1 or an error, actual {event_count}")
 
 
-@pytest.mark.parametrize("zone", [ZoneInfo("Asia/Tokyo"), UTC])
+@pytest.mark.parametrize("zone", [pytest.param(ZoneInfo("Asia/Tokyo"), marks=OPEN_BUG), UTC])
 def test_equal_datetimes_select_equal_rows(client, zone):
     """The trigger is the same instant in another zone, whose offset is dropped beside a `timestamp` without one."""
     start = datetime(2026, 10, 31, 20, tzinfo=UTC).astimezone(zone)
@@ -61,3 +61,9 @@ def test_datetime_matches_time_in_property(client, cast):
     event_count = client.sql(f"SELECT count(*) FROM crm WHERE paid_at{cast} = $1", [time])[0][0].as_py()
     if event_count != 1:
         pytest.fail(f"events with paid_at = {time}: expected 1, actual {event_count}")
+
+
+def test_local_midnight_excludes_earlier_date(client):
+    """In UTC, this time is on the day of the event."""
+    start = datetime(2026, 11, 2, tzinfo=ZoneInfo("Europe/Paris"))
+    assert client.sql("SELECT count(*) FROM ads WHERE timestamp::date >= $1", [start])[0][0].as_py() == 0

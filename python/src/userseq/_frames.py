@@ -51,15 +51,26 @@ def convert_to_table(frame: DataFrame) -> pa.Table:
         metadata.pop(b"pandas", None)
     for index, field in enumerate(map(_replace_view_types, table.schema)):
         if field.type != table.schema.field(index).type:
-            # A cast ignores the offset of some nested types, even to their own type. A concatenation has no offset.
-            chunks = [pa.concat_arrays([chunk]).cast(field.type) for chunk in table.column(index).chunks]
-            table = table.set_column(index, field, pa.chunked_array(chunks, field.type))
+            column = table.column(index)
+            # A copy has no offset. It also has other bytes, on which the ids of release 0.5.0 depend.
+            if _cast_ignores_offset(field.type):
+                column = pa.chunked_array([pa.concat_arrays([chunk]) for chunk in column.chunks], column.type)
+            table = table.set_column(index, field, column.cast(field.type))
     return table.replace_schema_metadata(metadata)
+
+
+def _cast_ignores_offset(column_type: pa.DataType) -> bool:
+    """Return whether `column_type` is or contains a type whose offset a cast ignores, even to that type."""
+    if pa.types.is_null(column_type) or pa.types.is_run_end_encoded(column_type):
+        return True
+    return any(_cast_ignores_offset(column_type.field(index).type) for index in range(column_type.num_fields))
 
 
 def _check_object_columns(frame: Any, table: pa.Table) -> None:
     """Raise `TypeError` if `table`, the export of `frame`, lacks the values of a column of Python objects."""
-    for index, (dtype, field) in enumerate(zip(getattr(frame, "dtypes", ()), table.schema, strict=False)):
+    # The `dtypes` of a pandas Series of structs is a single type.
+    dtypes = getattr(frame, "dtypes", ()) if hasattr(frame, "columns") else ()
+    for index, (dtype, field) in enumerate(zip(dtypes, table.schema, strict=False)):
         # Polars exports the addresses of the objects.
         if str(dtype) == "Object":
             raise TypeError(f"column {field.name!r} has the Polars type Object; convert its values to text or numbers")

@@ -4,7 +4,7 @@ import dataclasses
 import json
 import math
 from collections.abc import Iterable, Mapping
-from datetime import UTC, date, datetime, timedelta
+from datetime import date, timedelta
 from decimal import Decimal
 from typing import Any, cast
 from uuid import UUID
@@ -49,9 +49,6 @@ def _encode_sql_parameter(value: object) -> str:
     if isinstance(value, Decimal) and value.as_tuple().exponent == 0:
         # Digits alone would be an integer, whose division truncates.
         return f"{value}e0"
-    if isinstance(value, datetime) and convert_to_builtin(value) is not None and value.utcoffset() is not None:
-        # The offset of a quoted constant is ignored beside a timestamp without a zone.
-        value = value.astimezone(UTC)
     return encode_json(value)
 
 
