@@ -326,8 +326,16 @@ Testers who had written none of them read the tests that these commits changed.
 
 ## The slow query's snapshot
 
-**Not yet reviewed.**
+A model that had not written the change reviewed it. No person has.
 
 | change | as strict? | reason and outcome |
 |---|---|---|
-| `test_slow_query_returns_readable_snapshot` pauses the node's scan thread, instead of starving an attribution over 16 million events by short queries. | Its author thinks so. | The query had become too fast to outlast the retention, so the test failed without reaching its case. It now waits until the preceding snapshot has been expired for 10 s. It keeps the default settings, the feed, the newer queries and every assertion, but those queries now wait too, and the scan is small. It also requires the right count, and that the query was not restarted at a newer snapshot. It is `extended` instead of `slow`. |
+| `test_slow_query_returns_readable_snapshot` pauses the node's scan thread, instead of starving an attribution over 16 million events by short queries. | Yes. | The query had become too fast to outlast the retention, so the test failed without reaching its case. It now waits until the preceding snapshot has been expired for 10 s. It keeps the default settings, the feed, the newer queries and every assertion, but those queries now wait too, and the scan is small. It also requires the right count, and that the query was not restarted at a newer snapshot. It is `extended` instead of `slow`. It fails with its 410 on d734af8, which lacks the fix, and passes with the fix. It no longer covers a scan that other queries starve. |
+
+## The oracle of true events
+
+A model that had not written the change reviewed it. No person has.
+
+| change | as strict? | reason and outcome |
+|---|---|---|
+| In `test_true_events.py`, a loaded row gives its ids to the copies that it replaces (b10470b4). | Looser in one case, rightly, and stricter in another. | It permits one more copy after a load has cleared `auction_id`, as [documented](../docs/corrections.md#absent-columns), and forbids one after a load has added it. Eight pairs of loads on a real node, two of them refused, agreed with that rule. The lower bounds are unchanged, and two seeds are added. After concurrent writes, a copy has only the ids that both orders give it. |

@@ -10,7 +10,7 @@ Seeds 126 and 141 were reported as failures, and the oracle as their cause.
 [clears the value](../docs/corrections.md#absent-columns). `auction_id` then became the key, and a batch had only that. The two rows have no id in common, so with `append` both count. The oracle still credited the stored copy with the message's ids.
 
 A loaded row now gives its ids to the copies that it replaces, and `ingest` does not. That permits a further copy only after a load has cleared the key. It forbids one after a load has added the key, which the oracle used to permit.
-This change is not yet reviewed.
+A model has [reviewed](check-reviews.md#the-oracle-of-true-events) this change.
 
 **Seed 126 did not fail** at d21846ca: in twelve runs of the old oracle, with and without the upgrade. Four of them forced one or the other order of the concurrent writes. The cause of the report is unknown. Both seeds now run with the upgrade.
 
