@@ -6,9 +6,6 @@ from support.kafka_broker import count_events
 
 HEADER = "user_id,timestamp,event_type,event_id,auction_id,bid\n"
 CLICK = "ana,2026-11-01T10:00:00Z,click"
-OPEN_BUG = pytest.mark.xfail(
-    raises=pytest.fail.Exception, reason="A row takes an equal stored event, although another row matches only that one"
-)
 
 
 def send_batch(cluster, rows):
@@ -16,7 +13,7 @@ def send_batch(cluster, rows):
     assert status == 200, reply
 
 
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=OPEN_BUG), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_ties_with_other_kinds_of_ids_repeat_file(cluster, has_trigger):
     """Steps: load two tied clicks, of which the first has the key. A running feed sends the first with only an `event_id`,
     and the second with only the key.
@@ -27,11 +24,10 @@ def test_ties_with_other_kinds_of_ids_repeat_file(cluster, has_trigger):
     send_batch(cluster, "ben,2026-11-01T10:00:00Z,view,e0,,\n")
     cluster.run_checked_command("load", "ads", cluster.write_file("night.csv", f"{HEADER}{CLICK},,a1,5\n{CLICK},,,\n"))
     send_batch(cluster, f"{CLICK},e1,,{'' if has_trigger else 5}\n{CLICK},,a2,\n")
-    if (event_count := count_events(cluster)) != 3:
-        pytest.fail(f"expected 3 events, actual {event_count}")
+    assert count_events(cluster) == 3
 
 
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=OPEN_BUG), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_ties_with_and_without_event_id_repeat_file(cluster, has_trigger):
     """Steps, with nothing declared: load two tied clicks, of which the first has an `event_id` and an `auction_id`. A running feed
     sends the first without those, and the second with them.
@@ -44,5 +40,4 @@ def test_ties_with_and_without_event_id_repeat_file(cluster, has_trigger):
     path = cluster.write_file("night.csv", f"{HEADER}{CLICK},e1,a1,5\n{CLICK},,,{second_bid}\n")
     cluster.run_checked_command("load", "ads", path)
     send_batch(cluster, f"{CLICK},,,5\n{CLICK},e2,a2,{second_bid}\n")
-    if (event_count := count_events(cluster)) != 3:
-        pytest.fail(f"expected 3 events, actual {event_count}")
+    assert count_events(cluster) == 3

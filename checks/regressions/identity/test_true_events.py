@@ -356,7 +356,7 @@ def format_r_value(item):
     ("seed", "release"),
     [
         *(pytest.param(seed, None, marks=pytest.mark.extended) for seed in range(4)),
-        *(pytest.param(seed, None, marks=pytest.mark.slow) for seed in range(4, 100)),
+        *(pytest.param(seed, None, marks=pytest.mark.slow) for seed in [*range(4, 100), 2526]),
         *(pytest.param(seed, "0.5.0", marks=pytest.mark.releases) for seed in [*range(100, 110), 126, 141]),
     ],
 )

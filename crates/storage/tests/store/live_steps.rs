@@ -15,7 +15,7 @@ use crate::kept_columns::create_event;
 use crate::model::{DIRECTORY, create_full_schema, create_rng, create_small_options, create_source};
 
 /// Applies `commits` in the steps that end at each index for which `is_step_end` holds, and returns the events.
-fn apply_in_steps(
+pub fn apply_in_steps(
     commits: &[Vec<Event>],
     rules: &IdentityRules,
     options: StoreOptions,

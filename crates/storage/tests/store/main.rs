@@ -23,6 +23,7 @@ mod prepared_merges;
 mod property_order;
 mod scan;
 mod slices;
+mod tie_matching;
 mod wide;
 mod wide_events;
 mod windows;

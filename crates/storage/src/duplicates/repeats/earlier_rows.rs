@@ -35,9 +35,11 @@ pub(super) struct EarlierRows {
 }
 
 /// Earlier rows of equal values that a row with other values may repeat.
-struct Candidate {
-    class: Class,
-    pairs: Pairs,
+pub(super) struct Candidate {
+    pub kind: Kind,
+    pub rounded_hash: u64,
+    pub class: Class,
+    pub pairs: Pairs,
     row_count: u64,
 }
 
@@ -54,12 +56,18 @@ struct Match {
 #[derive(Default)]
 pub(super) struct Claims {
     /// By class and [`Tie::rounded_hash`] of the new rows: the most that one source has matched.
-    counts: HashMap<(Class, u64), u64>,
+    pub counts: HashMap<(Class, u64), u64>,
     /// The sums of `counts` by class.
-    totals: HashMap<Class, u64>,
+    pub totals: HashMap<Class, u64>,
+    /// Whether the claims are from [`reserve_candidates`](super::matching::reserve_candidates), and so also exclude equal rows.
+    pub is_reserved: bool,
 }
 
 impl Claims {
+    pub fn has_unclaimed_row(&self, candidate: &Candidate) -> bool {
+        *self.totals.get(&candidate.class).unwrap_or(&0) < candidate.row_count
+    }
+
     /// Returns the number of rows of `class` that stand for rows with other values than `tie`.
     fn count_others(&self, class: Class, tie: &Tie) -> u64 {
         self.totals.get(&class).map_or(0, |total| total - self.counts.get(&(class, tie.rounded_hash)).unwrap_or(&0))
@@ -160,7 +168,8 @@ impl EarlierRows {
             candidate.row_count += row_count;
         } else if candidates.len() < MAX_CANDIDATE_COUNT || Some(&tie.rounded_hash) < candidates.keys().next_back() {
             let class = tie.get_class(tie.kind, Rule::SharedValues);
-            candidates.insert(tie.rounded_hash, Candidate { class, pairs: read_pairs()?, row_count });
+            let Tie { kind, rounded_hash, .. } = *tie;
+            candidates.insert(rounded_hash, Candidate { kind, rounded_hash, class, pairs: read_pairs()?, row_count });
             if candidates.len() > MAX_CANDIDATE_COUNT {
                 candidates.pop_last();
             }
@@ -171,6 +180,21 @@ impl EarlierRows {
     /// Returns whether a row may repeat one with other values.
     pub fn has_candidates(&self) -> bool {
         self.candidates.iter().any(|candidates| !candidates.is_empty())
+    }
+
+    /// Returns whether a row of `new_kind` may repeat a candidate of `kind`.
+    pub fn compares_shared_values(&self, new_kind: Kind, kind: Kind) -> bool {
+        new_kind.find_rule(kind, self.rules, self.timestamp) == Some(Rule::SharedValues)
+    }
+
+    pub fn iter_candidates(&self) -> impl Iterator<Item = &Candidate> {
+        self.candidates.iter().flat_map(BTreeMap::values)
+    }
+
+    /// Iterates over the candidates that a row of one of `new_kinds` may repeat, if their values are compatible.
+    pub fn iter_candidates_of(&self, new_kinds: Kinds) -> impl Iterator<Item = &Candidate> {
+        let has_rule = move |&kind: &Kind| new_kinds.iter().any(|new_kind| self.compares_shared_values(new_kind, kind));
+        self.kinds.iter().filter(has_rule).flat_map(|kind| self.candidates[kind as usize].values())
     }
 
     /// Returns whether `tie` repeats a row under [`Rule::EventId`].
@@ -211,7 +235,8 @@ impl EarlierRows {
             let class = tie.get_class(kind, rule);
             let is_candidate =
                 rule == Rule::SharedValues && self.candidates[kind as usize].contains_key(&tie.rounded_hash);
-            Match { class, row_count: self.get_count(class), is_candidate }
+            let reserved_count = if is_candidate && claims.is_reserved { claims.count_others(class, tie) } else { 0 };
+            Match { class, row_count: self.get_count(class).saturating_sub(reserved_count), is_candidate }
         });
         let compatible_rows = self
             .iter_rules(tie.kind)

@@ -9,6 +9,7 @@ use userseq_model::{DeclaredKey, Timestamp};
 
 use super::RepeatRules;
 use super::earlier_rows::{Claims, EarlierRows, MAX_CANDIDATE_COUNT};
+use super::matching::reserve_candidates;
 use super::tie::{Kind, Kinds, Rule, Tie, read_pairs};
 use crate::Result;
 use crate::duplicates::Side;
@@ -21,12 +22,12 @@ const VALUE_BIT_COUNT: u32 = u32::BITS - Kind::ALL.len().ilog2();
 /// A section, and its rows in a group.
 pub(super) type SideRows<'a> = (Side<'a>, Range<usize>);
 
-struct NewRow {
+pub(super) struct NewRow {
     origin: u32,
     /// An index into [`Group::readers`].
     span_index: u32,
     row: u32,
-    tie: Tie,
+    pub tie: Tie,
 }
 
 /// The new ties of one user, timestamp and type, and the earlier ones that they may repeat.
@@ -155,6 +156,8 @@ impl<'a> Group<'a> {
         let read_row_pairs = |row: &NewRow| read_pairs(&readers[row.span_index as usize], row.row as usize);
         let compares_new_rows = rules.is_none_or(|rules| rules.compares_new_rows);
         let shares_claims = rules.is_some_and(|rules| rules.compares_new_rows && !rules.is_format_5);
+        // Without `shares_claims`, each source has its own matching.
+        let reserves_per_source = rules.is_some_and(|rules| !rules.compares_new_rows && !rules.is_format_5);
         let mut repeats = Vec::new();
         for origin_rows in new_rows.chunk_by_mut(|left, right| left.origin == right.origin) {
             // A row that repeats an `event_id` must not take the earlier row that another one repeats by its values.
@@ -163,16 +166,19 @@ impl<'a> Group<'a> {
                 _ => (&*origin_rows, &[][..]),
             };
             repeats.extend(id_repeats.iter().map(|row| (row.span_index as usize, row.row as usize)));
-            let iter_sources = || origin_rows.chunk_by(|left, right| left.tie.get_source() == right.tie.get_source());
             let (mut claims, mut identified_rows) = (Claims::default(), Vec::new());
-            if shares_claims && earlier_rows.has_candidates() && iter_sources().nth(1).is_some() {
+            if shares_claims && let Some(reserved) = reserve_candidates(origin_rows, &earlier_rows, &read_row_pairs)? {
+                claims = reserved;
+            } else if shares_claims && earlier_rows.has_candidates() && iter_sources(origin_rows).nth(1).is_some() {
                 // Equal rows choose first, whatever their source.
-                for source_rows in iter_sources() {
+                for source_rows in iter_sources(origin_rows) {
                     earlier_rows.match_source(source_rows.iter().map(|row| &row.tie), &mut claims, None)?;
                 }
             }
-            for source_rows in iter_sources() {
-                if !shares_claims {
+            for source_rows in iter_sources(origin_rows) {
+                if reserves_per_source {
+                    claims = reserve_candidates(source_rows, &earlier_rows, &read_row_pairs)?.unwrap_or_default();
+                } else if !shares_claims {
                     claims = Claims::default();
                 }
                 let (ties, read_pairs) =
@@ -200,6 +206,11 @@ impl<'a> Group<'a> {
         }
         Ok(repeats)
     }
+}
+
+/// Iterates over the sorted `rows` of each source.
+pub(super) fn iter_sources(rows: &[NewRow]) -> impl Iterator<Item = &[NewRow]> {
+    rows.chunk_by(|left, right| left.tie.get_source() == right.tie.get_source())
 }
 
 /// Divides the `rows` of one origin. The second slice has those that repeat the `event_id` of one of `earlier_rows`, or lack

@@ -6,6 +6,7 @@
 
 mod earlier_rows;
 mod group;
+mod matching;
 mod stream_numbers;
 mod tie;
 
