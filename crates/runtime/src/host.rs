@@ -1,6 +1,6 @@
 //! The source of time, randomness and execution of one node.
 
-use std::sync::LazyLock;
+use std::sync::{LazyLock, OnceLock};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use futures::future::BoxFuture;
@@ -23,6 +23,13 @@ static FEED_POOL: LazyLock<Runtime> =
 static REPLICATION_POOL: LazyLock<Runtime> =
     LazyLock::new(|| create_pool("replication", count_cores() + 1, FEED_NICENESS));
 static BULK_POOL: LazyLock<Runtime> = LazyLock::new(|| create_pool("bulk", count_cores() + 1, LOW_NICENESS));
+
+static JOB_END_HOOK: OnceLock<fn()> = OnceLock::new();
+
+/// Makes the thread of each blocking job of [`SystemHost`] call `hook` after the job. Only the first call has an effect.
+pub fn set_job_end_hook(hook: fn()) {
+    JOB_END_HOOK.get_or_init(|| hook);
+}
 
 fn create_pool(name: &str, thread_count: usize, niceness: i32) -> Runtime {
     let mut builder = Builder::new_current_thread();
@@ -93,7 +100,10 @@ impl Host for SystemHost {
     }
 
     fn spawn_blocking(&self, priority: JobPriority, job: Box<dyn FnOnce() + Send>) {
-        let job = move || run_budgeted_job(priority, job);
+        let job = move || {
+            run_budgeted_job(priority, job);
+            JOB_END_HOOK.get().inspect(|hook| hook());
+        };
         let niceness = match priority {
             JobPriority::Normal => return drop(tokio::task::spawn_blocking(job)),
             JobPriority::Log => return drop(LOG_POOL.spawn_blocking(job)),

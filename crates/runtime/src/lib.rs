@@ -17,7 +17,7 @@ mod transport;
 pub use budget::{Budget, charge_disk_operation};
 pub use environment::{Cancelled, Environment, Task};
 pub use frame::Encoding;
-pub use host::{Host, JobPriority, SystemHost};
+pub use host::{Host, JobPriority, SystemHost, set_job_end_hook};
 pub use identity::{ClusterId, NodeId, Peer};
 pub use rpc::{BranchId, Request, Rpc, RpcError, WIRE_VERSION};
 pub use traffic::{Traffic, Volume};

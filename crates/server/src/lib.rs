@@ -18,4 +18,4 @@ pub use config::NodeConfig;
 pub use heap_meter::{HEAP_METER, HeapMeter};
 pub use objects::AllowedLocation;
 pub use server::{NodeExit, Server, ServerError, run_node};
-pub use userseq_runtime::ClusterId;
+pub use userseq_runtime::{ClusterId, set_job_end_hook};

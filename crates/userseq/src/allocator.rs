@@ -1,6 +1,7 @@
 //! The global allocator, and what keeps it from holding more memory than the process needs.
 
 use std::alloc::{GlobalAlloc, Layout};
+use std::cell::Cell;
 use std::ops::Range;
 use std::sync::{LazyLock, OnceLock};
 use std::thread::{self, Thread};
@@ -25,8 +26,15 @@ const SPLIT_INTERVAL: Duration = Duration::from_secs(5);
 const SPLIT_PAUSE_FACTOR: u32 = 25;
 /// The kernel blocks changes of the process's mappings while it splits this much. Smaller mappings are no arenas.
 const SPLIT_STEP_BYTES: usize = 32 << 20;
+/// The shortest time between two releases of one thread's pages. A release after every job adds half to a tiny query.
+const THREAD_RELEASE_INTERVAL: Duration = Duration::from_millis(100);
 
 static SPLITTING_THREAD: OnceLock<Thread> = OnceLock::new();
+
+thread_local! {
+    /// When this thread last released its pages.
+    static THREAD_RELEASE_TIME: Cell<Option<Instant>> = const { Cell::new(None) };
+}
 
 /// The address of the allocator's first arena, if this is first read while allocations still come from its start.
 static HEAP_START: LazyLock<usize> = LazyLock::new(|| {
@@ -84,8 +92,10 @@ pub fn start_heap_in_small_pages(core_count: usize) {
 }
 
 /// Makes the allocator return free memory in small units, which splits huge pages, and use none under a small limit.
+/// Also makes blocking jobs end with [`release_thread_pages`].
 pub fn adapt_to_memory_limit(limit_bytes: u64) {
     mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, MIN_PURGED_KIBIBYTES.into());
+    userseq_server::set_job_end_hook(release_thread_pages);
     if limit_bytes < MIN_HUGE_PAGE_LIMIT_BYTES as u64 {
         use_small_pages(MIN_HUGE_PAGE_LIMIT_BYTES);
     } else {
@@ -154,6 +164,18 @@ pub fn set_eager_release(is_eager: bool) {
     static USUAL_DELAY: LazyLock<std::ffi::c_long> = LazyLock::new(|| mimalloc::option_get(mi_option_purge_delay));
     let usual_delay = *USUAL_DELAY;
     mimalloc::option_set(mi_option_purge_delay, if is_eager { 0 } else { usual_delay });
+}
+
+/// While the release is eager, frees the empty pages of this thread, and lets all threads allocate from its other pages.
+/// Otherwise each thread of the blocking pools keeps several megabytes, which [`release_free_memory`] cannot reach.
+fn release_thread_pages() {
+    use mimalloc::sys::{mi_option_purge_delay, mi_theap_get_default, mi_theap_quiescent_abandon};
+    let is_due = || THREAD_RELEASE_TIME.get().is_none_or(|time| time.elapsed() >= THREAD_RELEASE_INTERVAL);
+    if mimalloc::option_get(mi_option_purge_delay) == 0 && is_due() {
+        // SAFETY: this thread owns the heap, and is outside the allocator. Live blocks and the heap remain valid.
+        unsafe { mi_theap_quiescent_abandon(mi_theap_get_default()) };
+        THREAD_RELEASE_TIME.set(Some(Instant::now()));
+    }
 }
 
 #[cfg(test)]
