@@ -18,3 +18,5 @@ The first batch of each partition or source can still be absorbed.
 | A stored event stands for one key only | A dropped row leaves no record, so each replica would have to store which key an event has absorbed. |
 
 **Test.** `test_offsets_after_keyless_batch.py`.
+
+**A regression that was kept.** A tester found that a batch which had a `from` doubles if it is resent without one after a move, which 0.5.0 counted once: `kafka/test_offsets_resent_after_move.py`. Undoing the fix would lose events again.

@@ -25,3 +25,6 @@
 **Still open.** Two arrays differ if one has `-0` or `24 hours` where the other has `0` or `1 day` (`sql/test_equal_array_items.py`).
 
 **Test.** `sql/test_mixed_operands.py`, `sql/postgres_answers.sql`.
+
+**What the first fix got wrong.** The check of a `real` quotient took every NaN and infinity for a zero divisor, as that of `float8` did. A tester found it. It now looks at the operands.
+It also split a quoted `= ANY` like an `IN`, so that `'1.0' = ANY (ARRAY[revenue, '1'])` compared texts; the items of such an array now get their common type first.

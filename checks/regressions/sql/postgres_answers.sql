@@ -758,3 +758,7 @@ SELECT a IN (b, ARRAY[1::bigint], c, ARRAY[bid + 1]), ARRAY[bid] NOT IN (b, c), 
 SELECT CASE x WHEN -x THEN 1 ELSE 2 END, CASE x WHEN '-0' THEN 1 WHEN 1 THEN 2 END, CASE -x WHEN 0 THEN 1 WHEN 1 THEN 2 END FROM (SELECT (bid % 2)::float8 AS x FROM ads) t
 -- A quoted value of IN gets the type of each column in turn
 SELECT '2025-03-02 08:00' NOT IN (day, t), '2025-03-02 08:00' IN (t, date '2025-03-02'), '2025-03-02 08:00' IN (day + 1, date '2025-03-02', now()), '2025-03-02' IN (day, '2025-3-2', channel), '4.9' IN (r, revenue), '5' IN (bid, channel, NULL) FROM (SELECT "timestamp" AS t, "timestamp"::date AS day, (bid * 0.1)::real AS r, * FROM ads) t
+-- NaN and an infinite dividend are no division by zero
+SELECT ('NaN'::real / 2::real)::text, ('NaN'::float8 / 0::float8)::text, 'Infinity'::real / 2::real > 1, (2::real / 'NaN'::real)::text
+-- A quoted value of ANY gets the type of the array
+SELECT '4.9' = ANY (ARRAY[revenue, 0]), '4.9' = ANY (ARRAY[bid, 4.9]), '4.9' <> ALL (ARRAY[bid, bid::float8]), '1.0' = ANY (ARRAY[revenue, '1']), '05' = ANY (ARRAY[bid, '5']), 'true' = ANY (ARRAY[is_mobile, 't']) FROM ads

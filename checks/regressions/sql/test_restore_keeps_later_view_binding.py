@@ -2,11 +2,10 @@
 
 import pytest
 
-OPEN_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="A restore compares only the text of a stored view")
 CREATE_VIEW = "CREATE OR REPLACE VIEW rolled_back AS SELECT * FROM ads"
 
 
-@pytest.mark.parametrize("is_view_replaced", [pytest.param(True, marks=OPEN_BUG), False])
+@pytest.mark.parametrize("is_view_replaced", [True, False])
 def test_view_works_after_rollback(cluster, is_view_replaced):
     """Steps: back up a dataset with a view, add a property, drop the dataset, and restore it. The trigger is that the
     view's statement was run again to include that property.

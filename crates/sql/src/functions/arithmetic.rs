@@ -312,7 +312,19 @@ impl ScalarUDFImpl for CheckedOperator {
 
 fn divide_floats(dividends: &dyn Datum, divisors: &dyn Datum) -> Result<ArrayRef, ArrowError> {
     let quotients = numeric::div(dividends, divisors)?;
+    let read_value = |operand: &dyn Datum, row: usize| {
+        let (values, is_scalar) = operand.get();
+        let value = compute::cast(&values.slice(if is_scalar { 0 } else { row }, 1), &DataType::Float64)?;
+        Ok::<_, ArrowError>(value.as_primitive::<Float64Type>().value(0))
+    };
     let wide_quotients = compute::cast(&quotients, &DataType::Float64)?;
-    let is_finite = wide_quotients.as_primitive::<Float64Type>().iter().flatten().all(f64::is_finite);
-    if is_finite { Ok(quotients) } else { Err(ArrowError::DivideByZero) }
+    let rows = wide_quotients.as_primitive::<Float64Type>().iter().enumerate();
+    for (row, _) in rows.filter(|(_, quotient)| quotient.is_some_and(|quotient| !quotient.is_finite())) {
+        let (dividend, divisor) = (read_value(dividends, row)?, read_value(divisors, row)?);
+        // As in PostgreSQL, NaN and an infinite dividend carry over.
+        if !dividend.is_nan() && !divisor.is_nan() && (dividend.is_finite() || divisor == 0.0) {
+            return Err(ArrowError::DivideByZero);
+        }
+    }
+    Ok(quotients)
 }

@@ -75,6 +75,10 @@ impl ExprPlanner for CommonTypes {
             Expr::BinaryExpr(test) => _ = unify_comparison(vec![&mut test.left, &mut test.right], schema),
             // It stands for `= ANY`, which compares a `real` as an operator does.
             Expr::InList(test) => {
+                // Unlike that of `IN`, a quoted value has the type of the whole array.
+                if test.expr.as_literal().is_some_and(|value| value.data_type().is_string()) {
+                    unify_operands(test.list.iter_mut().collect(), schema);
+                }
                 unify_array_items(&mut test.list, schema);
                 if test.expr.get_type(schema).is_ok_and(|it| it == DataType::Float32) {
                     unify_comparison(test.list.iter_mut().chain([&mut *test.expr]).collect(), schema);

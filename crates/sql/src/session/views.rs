@@ -121,7 +121,12 @@ impl SqlService {
         dataset_names.iter().try_for_each(|name| principal.authorize_dataset(Role::Read, name))?;
         let (name, state) = (principal.authorize_name(&name)?, self.node.catalog().read_linearizable().await?);
         match state.views.get(&name) {
-            Some(stored_view) if stored_view.definition == definition => return Ok(()),
+            // A view of release 0.5.0 has no binding.
+            Some(stored_view)
+                if stored_view.definition == definition && (binding.is_none() || stored_view.binding == binding) =>
+            {
+                return Ok(());
+            }
             Some(_) => return Err(Error::new(ErrorCode::Conflict, format!("another view has the name {name:?}"))),
             None => {}
         }
