@@ -11,3 +11,5 @@
 **Cost.** A keyed drop of an absent view is a commit.
 
 **Test.** `python_client/test_late_view_change.py`.
+
+**Limit.** A tester found that the repeat of a request which creates and then drops dependent views gets 400, and that the key does not cover `variables`. Neither changes a view.

@@ -54,3 +54,11 @@ def test_client_is_told_zone_after_transaction(cluster, statements, expected_zon
         connection.execute(statements)
         assert connection.info.parameter_status("TimeZone") == expected_zone
         assert connection.execute("SHOW timezone").fetchone() == (expected_zone,)
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="AND CHAIN starts no transaction")
+def test_rollback_restores_zone_of_chained_transaction(cluster):
+    with connect(cluster) as connection:
+        connection.execute("BEGIN; COMMIT AND CHAIN; SET timezone = 'Asia/Tokyo'; ROLLBACK")
+        if (zone := connection.execute("SHOW timezone").fetchone()[0]) != "UTC":
+            pytest.fail(f"timezone: expected UTC, actual {zone}")
