@@ -20,6 +20,8 @@ def chain_queries(template, count=40):
 
 
 def test_the_deepest_statement_within_the_limits_is_answered(connection, oracle):
+    # This tests the stack. An unoptimized build on a busy machine needs more than the default timeout.
+    connection.execute("SET statement_timeout = '10min'")
     assert assert_same_rows(connection, oracle, chain_queries("SELECT n" + " + 1" * 240 + " AS n FROM {0}", 2))
 
 

@@ -32,9 +32,15 @@ impl RestartBackoff {
         MIN_DELAY.saturating_mul(2u32.saturating_pow(self.restart_count)).min(MAX_DELAY)
     }
 
+    /// Returns the count of the next process, after this one has run for `uptime`. A restart that did not wait for the
+    /// delay does not count, so the delay never far exceeds the time for which the disk has been failing.
+    fn get_next_count(&self, uptime: Duration) -> u32 {
+        if uptime > 2 * MAX_DELAY { 0 } else { self.restart_count + u32::from(uptime >= self.get_delay()) }
+    }
+
     /// Replaces the process by a new run of its command line. Returns only if that fails.
     pub fn restart_process(&self) -> io::Error {
-        let restart_count = if self.start_time.elapsed() > 2 * MAX_DELAY { 0 } else { self.restart_count + 1 };
+        let restart_count = self.get_next_count(self.start_time.elapsed());
         let mut arguments = env::args_os();
         // Unlike the executable's path, this names the running release even if an upgrade has replaced the file.
         Command::new("/proc/self/exe")
@@ -42,5 +48,17 @@ impl RestartBackoff {
             .args(arguments)
             .env(COUNT_VARIABLE, restart_count.to_string())
             .exec()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_restart_after_the_whole_delay_doubles_it() {
+        let backoff = RestartBackoff { is_restart: true, restart_count: 3, start_time: Instant::now() };
+        let next_counts = [1, 15, 16, 600, 601].map(|seconds| backoff.get_next_count(Duration::from_secs(seconds)));
+        assert_eq!(next_counts, [3, 3, 4, 4, 0]);
     }
 }
