@@ -102,6 +102,7 @@ Entries describe the code as it was when they were written. [ARCHITECTURE.md](..
 - [The reference engine](reference-engine.md)
 - [Deterministic simulation](simulation.md)
 - [The promise check](promise-check.md)
+- [The promise check of 0.6.0](promise-check-0.6.0.md)
 - [The production test](production-test.md)
 - [Reviews of changed checks](check-reviews.md)
 - [A test suite that runs](test-suite.md)
