@@ -9,3 +9,5 @@
 **Fix.** Only a restart after the whole delay doubles it. The fault test is unchanged.
 
 **Test.** `only_a_restart_after_the_whole_delay_doubles_it`, and that fault test.
+
+**Measured.** With the fix, 24 of 24 repeats were healthy within 16 s.
