@@ -7,8 +7,6 @@ from support.kafka_broker import count_events
 HEADER = "user_id,timestamp,event_type,event_id,page,campaign"
 CLICK = "ana,2026-11-01T10:00:00Z,click"
 
-pytestmark = pytest.mark.slow
-
 
 def mark_open_bug(value, reason):
     return pytest.param(value, marks=pytest.mark.xfail(raises=pytest.fail.Exception, reason=reason))
@@ -42,7 +40,7 @@ def test_repeated_batch_adds_nothing(cluster, event_id):
         pytest.fail(f"events after the second attempt: expected {expected_count}, actual {event_count}")
 
 
-@pytest.mark.parametrize("occurrence", [mark_open_bug(1, "Two claims of one stored event exclude each other"), 0])
+@pytest.mark.parametrize("occurrence", [1, 0])
 def test_row_with_event_id_repeats_file(cluster, occurrence):
     """The last row repeats the file's first. The trigger is that the other two are the second copies of their stream."""
     load_beside_feed(cluster, [",,", "f1,c,x", "f2,a,"])

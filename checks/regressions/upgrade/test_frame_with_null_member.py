@@ -7,8 +7,6 @@ import userseq
 
 from support.harness import Cluster, get_binary_path
 
-OPEN_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="A copy of the column changes its unused bytes")
-
 
 def cast_whole_table(frame):
     """Convert `frame` as the client of release 0.5.0 does."""
@@ -18,7 +16,7 @@ def cast_whole_table(frame):
 
 @pytest.mark.slow
 @pytest.mark.releases
-@pytest.mark.parametrize("coupon", [pytest.param(None, marks=OPEN_BUG), 1])
+@pytest.mark.parametrize("coupon", [None, 1])
 def test_frame_counts_once_after_upgrade(coupon):
     """The trigger is a struct with a member of the type Null, beside a text member that has nulls."""
     contexts = [{"campaign": campaign, "coupon": coupon} for campaign in [None, "spring", "spring", None, "spring"]]

@@ -54,7 +54,8 @@ def convert_to_table(frame: DataFrame) -> pa.Table:
             column = table.column(index)
             # A copy has no offset. It also has other bytes, on which the ids of release 0.5.0 depend.
             if _cast_ignores_offset(field.type):
-                column = pa.chunked_array([pa.concat_arrays([chunk]) for chunk in column.chunks], column.type)
+                chunks = [pa.concat_arrays([chunk]) if chunk.offset else chunk for chunk in column.chunks]
+                column = pa.chunked_array(chunks, column.type)
             table = table.set_column(index, field, column.cast(field.type))
     return table.replace_schema_metadata(metadata)
 

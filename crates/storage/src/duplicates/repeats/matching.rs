@@ -50,7 +50,9 @@ pub(super) fn reserve_candidates(
     earlier_rows: &EarlierRows,
     read_pairs: &dyn Fn(&NewRow) -> Result<Pairs>,
 ) -> Result<Option<Claims>> {
-    if rows.len() < 2 || earlier_rows.iter_candidates().nth(1).is_none() {
+    // A later copy in a stream claims one candidate for each copy up to itself, which a path does not model.
+    let is_later_copy = |row: &NewRow| row.tie.kind == Kind::Stream && row.tie.get_number() > 0;
+    if rows.len() < 2 || earlier_rows.iter_candidates().nth(1).is_none() || rows.iter().any(is_later_copy) {
         return Ok(None);
     }
     let (claims, unmatched_rows) = match_greedily(rows, earlier_rows, read_pairs)?;
