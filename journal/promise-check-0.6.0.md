@@ -3,10 +3,10 @@
 A model that wrote none of this release's fixes ran this check and wrote this page. It recorded requests and replies on real processes under load and faults, and
 compared them with [the promises of 0.5.0](../docs/guarantees.md). The ids, such as G2, are those of the list of promises at commit `82325100`. [Earlier checks](promise-check.md) describe the tools.
 
-**No run found a wrong or partial answer, or a lost or doubled event.** Two minor promises about error codes are broken, and overloaded runs had failed queries.
+**No run found a wrong or partial answer, or a lost or doubled event.** Two promises about error codes are broken, and runs on saturated cores had failed queries.
 
 The executable was an optimized build with the changes of product code up to `e4de4649`. It lacks `fbd156b0` (the restart delay) and any later one.
-Up to six clusters shared eight cores with each other and with builds, at a load average of 80 to 310, so the times say nothing about speed.
+Up to six clusters shared eight cores with each other and with builds, at a load average of 30 to 310, so the times say nothing about speed.
 
 ## Runs
 
@@ -18,13 +18,18 @@ Up to six clusters shared eight cores with each other and with builds, at a load
 | Checker | `pause-partition` three times | 60110 | 3 | 3,076 | 1,885 | 0 | 0 |
 | Checker | Secured: `check-access`, `purge`, `back-up` | 60102 | 4 | 11,679 | 11,923 | 0 | 288 under overload |
 | Checker | Secured: `back-up`, `restart-zones`, at a third of the rates | 60102 | 4 | 446 | 576 | 0 | 0 |
+| Checker | An upgrade from 0.5.0, then random faults | 60103 | 9 | 15,661 | 15,110 | 0 | 3 under overload |
+| Checker | Secured: `damage-open-files` | 60105 | 1 | 2,604 | 2,418 | 0 | 0 |
 | History | 6 to 10 nodes, with cut links | 60201 | 14 | 5,522 | 3,448 | 0 | 35 under overload |
+| History | Crash loops, lost replicas, lost disks and cut zones | 60203 | 15 | 11,003 | 4,578 | 0 | 4; see the leads |
+| History | Only inbound cuts | 60204 | 8 | 1,344 | 1,856 | 0 | 0 |
+| History | Millions of events, with loads that cover the feed | 60202 | 13 | 860 | 349 | 0 | 0 |
 | Pairs | From 0.5.0, with windows and 7 restores | 60301 | 10 | 415 | 2,104 | 0 | 0 |
 | Pairs | `--memory-limit 200MB`, with 6 restores | 60302 | 11 | 225 | 1,574 | 0 | 0 |
 | Ties | 3 nodes | 60401 | 7 | 466 | 669 | 0 | not judged |
 | Ties | 6 nodes, with a file that 0.5.0 loaded | 60402 | 10 | 574 | 949 | 0 | not judged |
 | Ties | An upgrade from 0.5.0 under the feed, while one node is behind | 60403 | 5 | 546 | 937 | 0 | not judged |
-| Connectors | With a key, `append` and ids; 332,896 events | 60501 to 60503 | 34 | not counted | 308 | 0 | not judged |
+| Connectors | With a key, `append` and ids; 332,896 events | 60501 to 60503 | 34 | not counted | 309 | 0 | not judged |
 
 - **Checker, history and pairs** are `userseq-checker local`, `support/history_check.py` and `support/pairs_check.py`. Pairs needed a small wrapper to start from 0.5.0. The checker's own build was two hours older.
 - **Ties** was written for this check. Batches repeat a file's tied events with properties left out, beside new events, so each snapshot has one right count. For random ties, all replicas must agree.
@@ -45,13 +50,16 @@ Both repeat, pass without their trigger, and are in the README's known issues.
 
 They contradict G8 as written, and match the known issue about saturated cores. The causes were not traced.
 
-- Two runs of the checker had 429s on unaffected nodes, in the same seconds although the clusters were separate, at a load average of 250 to 300. One then missed its 120 s to recover.
-  The report lists only the first 20 violations, with wrong answers first. The same faults and procedures passed at a third of the rates.
-- The history check had 34 failed queries on unaffected nodes; of the six that it printed, five timed out waiting for `min_snapshot` and one got 503 from a lagging replica. One recovery
-  missed its 120 s, and the status at that deadline was healthy.
+- Three runs of the checker had 429s on unaffected nodes, at a load average of 230 to 300; two separate clusters had them in the same seconds. One then missed its 120 s to recover.
+  The report lists only the first 20 violations, with wrong answers first. The faults and procedures that failed passed at a third of the rates.
+- The first history run had 34 failed queries on unaffected nodes; of the six that it printed, five timed out waiting for `min_snapshot` and one is the first lead below. One recovery
+  missed its 120 s, and the status at that deadline was healthy. The second run, on less busy cores, had no such timeout.
 
-### Leads without follow-up
+### Leads
 
+- **G8: a query of a dataset that was just created can get `partition_unavailable` while only one replica of each partition is lost.** It waits 5 s for the creation to become visible
+  (`crates/cluster/src/query/mod.rs`, as in 0.5.0), and fails if visibility stalls for longer. That happened in two history runs on busy cores, beside an emptied disk and an inbound cut.
+  Eight further cuts, and a paused or killed zone beside 40 new datasets each, did not repeat it, so it has no test.
 - In two runs of the connectors, the Parquet files of one export had different column types. The counts and values were right, and the files were not loaded again.
 
 ## What was checked
@@ -103,7 +111,7 @@ The exceptions for Kafka, erasures and read-only voters became narrower. Other p
 
 | Promise | Now | Where |
 |---|---|---|
-| B10, W5, I6, R9 | Sixteen known issues count events without ids twice, or distinct ones once, mostly after an upgrade, export or restore. The README of 0.5.0 had none. **`guarantees.md` still promises "adds nothing" without these exceptions.** | README |
+| B10, W5, I6, R9 | Sixteen known issues count events twice, or distinct ones once, mostly rows without ids after an upgrade, export or restore. The README of 0.5.0 had none. **`guarantees.md` still promises "adds nothing" without these exceptions.** | README |
 | B7 | All seven models on a bot with ten million conversions miss ten seconds on fewer than three cores. | README |
 | O12 | A limit of 400 MB is exceeded by a third to nearly twice under mixed load; 0.5.0 admitted 4%. | README |
 | B2, B14 | A lost zone beside the full feed fails queries at 3/s, although G8 stands. The rate without faults rose from 3/s to 10/s. | README |
