@@ -4,6 +4,11 @@ Each entry records one design decision: the problem, the options that were tried
 Entries describe the code as it was when they were written. [ARCHITECTURE.md](../ARCHITECTURE.md) describes it today.
 [`bugs/`](bugs) has the cause and the fix of each bug.
 
+## Release 0.6.0
+
+- [Its bugs: what is fixed, what each fix cost, and what is open](bugs-0.6.0.md)
+- [Its last checks, what failed, and what was not reached](release-0.6.0.md)
+
 ## Storage
 
 - [Storage layout: columns per event type](storage-layout.md)

@@ -5,7 +5,7 @@ compared them with [the promises of 0.5.0](../docs/guarantees.md). The ids, such
 
 **No run found a wrong or partial answer, or a lost or doubled event.** Two promises about error codes are broken, and runs on saturated cores had failed queries.
 
-The executable was an optimized build with the changes of product code up to `e4de4649`. It lacks `fbd156b0` (the restart delay) and any later one.
+The executable was an optimized build with the changes of product code up to `e4de4649`. It also had the restart delay of `fbd156b0`. It lacks one later commit, which skips the reassignment of ties for later copies in a stream, and copies fewer chunks of a Python frame.
 Up to six clusters shared eight cores with each other and with builds, at a load average of 30 to 310, so the times say nothing about speed.
 
 ## Runs
@@ -111,7 +111,7 @@ The exceptions for Kafka, erasures and read-only voters became narrower. Other p
 
 | Promise | Now | Where |
 |---|---|---|
-| B10, W5, I6, R9 | Sixteen known issues count events twice, or distinct ones once, mostly rows without ids after an upgrade, export or restore. The README of 0.5.0 had none. **`guarantees.md` still promises "adds nothing" without these exceptions.** | README |
+| B10, W5, I6, R9 | Sixteen known issues count events twice, or distinct ones once, mostly rows without ids after an upgrade, export or restore. The README of 0.5.0 had none. `guarantees.md` keeps the promise, and links to them as bugs. | README |
 | B7 | All seven models on a bot with ten million conversions miss ten seconds on fewer than three cores. | README |
 | O12 | A limit of 400 MB is exceeded by a third to nearly twice under mixed load; 0.5.0 admitted 4%. | README |
 | B2, B14 | A lost zone beside the full feed fails queries at 3/s, although G8 stands. The rate without faults rose from 3/s to 10/s. | README |
